@@ -8,7 +8,7 @@ BREAKAGES = {
     "a release is not rebuilt after a reboot": """
 from weightline.policy.agent.in_memory import InMemory
 InMemory.sources = lambda *_: []
-InMemory.baseless = lambda _: set()
+InMemory.baseless = lambda *_: set()
 """,
     "a kept release is lost": """
 from weightline.policy.agent.backings import Backings

@@ -137,7 +137,8 @@ def leases_changed(state: CatalogState, transitions: Iterable[Transition]) -> di
         if record and concerns_all:
             for name in copy_names(record) if isinstance(record, Version) else [record.name]:
                 machines |= state.holders.get(name, {}) | state.remains_on.get(name, {})
-                machines |= state.delta_holders.get(delta_name(name), {})
+                delta = delta_name(name)
+                machines |= state.delta_holders.get(delta, {}) | state.remains_on.get(delta, {})
     return machines
 
 

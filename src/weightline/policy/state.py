@@ -212,6 +212,17 @@ class CatalogState:
         """The machines whose copies of it are verified, and have yet to reach their disks."""
         return {machine: None for machine in self.unsynced_on if name in self.inventories[machine].unsynced}
 
+    def stopgaps(self, name: str) -> dict[str, None]:
+        """The machines that have all its files in an unlisted copy. They feed it if no source can."""
+        found: dict[str, None] = {}
+        for copy in (name, *self.containing(name)):
+            left = (each for each in self.remains_on.get(copy, ()) if copy in self.inventories[each].intact)
+            found |= self.writing_back(copy) | dict.fromkeys(left)
+        return found
+
+    def feeders(self, name: str) -> dict[str, None]:
+        return self.sources(name) | self.stopgaps(name)
+
     def rebuild_on(self, machine: str, copy: str) -> Rebuild | None:
         """From the nearest base that the machine holds, even if it has yet to write it all to its disk."""
         for way in self.lineage.ways(copy):
@@ -225,6 +236,16 @@ class CatalogState:
         """The machines with the version or a part of it."""
         names = copy_names(self.versions[version]) if version in self.versions else [version]
         return {machine: None for name in names for machine in self.holders.get(name, ())}
+
+    def with_files_of(self, version: str | None) -> list[str]:
+        """The machines with a copy of it, or of any version, even if that is withdrawn or in write-back."""
+        if version is None:
+            return [machine for machine, inventory in self.inventories.items() if inventory.held]
+        found = self.holding_any(version)
+        for name in copy_names(self.versions[version]) if version in self.versions else [version]:
+            left = (each for each in self.remains_on.get(name, ()) if name in self.inventories[each].remains)
+            found |= self.writing_back(name) | dict.fromkeys(left)
+        return list(found)
 
     def is_alive(self, machine: str) -> bool:
         return machine in self.machines and not self.machines[machine].dead

@@ -82,6 +82,8 @@ class CustodyOrders(Data):
     """Those of `guarded` that may go after a look at the origin, while the orders are recent."""
     broken: tuple[str, ...] = ()
     """The origin is known to have lost or damaged these, which a look might not show."""
+    by_rule: tuple[str, ...] = ()
+    """Those of `purged` that a rule has let go, and no operator."""
 
 
 class CustodyReport(Data):

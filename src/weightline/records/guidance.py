@@ -19,6 +19,8 @@ class Wants(Data):
     """How many of `evict` a fetch that no start waits for may take."""
     protect: tuple[str, ...] = ()
     """The copies that have leases of `Purpose.KEEP`, for agents whose orders cannot name those yet."""
+    warmed: tuple[str, ...] = ()
+    """The copies that `warm` has asked for, which go last."""
 
 
 class Rebuild(Data):

@@ -159,6 +159,8 @@ class Inventory(Data, tag="inventory"):
     """Those of `in_memory` that it could make again from its disk."""
     latent: tuple[str, ...] = ()
     """Versions of which it has no copy, but a base and deltas from which it could make one."""
+    intact: tuple[str, ...] = ()
+    """Those of `remains` that have every file, but whose repair, as of a stray file, waits for a server."""
 
     @property
     def held(self) -> tuple[str, ...]:

@@ -105,6 +105,7 @@ class Version(Data, tag="version"):
     uncleared: bool = False
     """A rule of this site has purged it, and its files have yet to be deleted at the origin."""
     delta: Delta | None = None
+    purged_by_rule: bool = False
     after_restore: bool = False
     """It was first published after the last restore, so no machine that is unheard since has it."""
 

@@ -289,7 +289,8 @@ class Fetch:
         if self._copy.checked_bytes is not None:
             return _CHECKING
         if self._rebuild:
-            return Keepalive(advancing=time.monotonic() < self._copy.advanced_at + REASON_AFTER_S)
+            # It waits for no source that it could give up, so a peer must judge its pace like a holder's.
+            return Keepalive(advancing=time.monotonic() < self._copy.advanced_at + REASON_AFTER_S, slow=True)
         fetchers = self._fetchers
         keepalive = fetchers[stripe % len(fetchers)].machine.explain(time.monotonic())
         return replace(keepalive, slow=any(fetcher.machine.is_slow for fetcher in fetchers))

@@ -142,6 +142,12 @@ class OriginReader:
             self.submit(exists(self.origin.bucket, purged_key(version_of(version))))
         )
 
+    async def needed_among(self, files: Sequence[FileEntry]) -> tuple[FileEntry, ...]:
+        """Those that the origin's records give to an unpurged version. Call it from any event loop."""
+        claims = await asyncio.wrap_future(self.submit(self.origin.claims_beyond((), note_damage=False)))
+        hashes = {file.sha256 for manifest, _ in claims for file in manifest.files}
+        return tuple(file for file in files if file.sha256 in hashes)
+
     def join(self, source: Callable[[], None]) -> None:
         self._sources.add(source)
 

@@ -9,9 +9,10 @@ import pytest
 from tests.support.origin.stand_in import noise
 from tests.support.publish.deltas import delta_file, nudged
 from tests.support.transfer.rig import CHUNK, NO_SOURCE, Machine, Model, Rig, until, via
+from weightline.common.rate_limiter import RateLimiter
 from weightline.lab.weights import weights
 from weightline.records.manifests import Hop
-from weightline.records.plans import FetchPlan, Recipe
+from weightline.records.plans import FetchPlan, Recipe, Route
 from weightline.transfer.service import Fetch
 
 SIZE = 40 * CHUNK + 1234
@@ -34,13 +35,15 @@ async def holder_of(rig: Rig, *models: Model) -> Machine:
     return machine
 
 
-def rebuild(machine: Machine, models: list[Model], deltas: list[Model], plan: FetchPlan) -> Fetch:
+def rebuild(
+    machine: Machine, models: list[Model], deltas: list[Model], plan: FetchPlan, cold: tuple[str, ...] = ()
+) -> Fetch:
     hops = (
         Hop(target.manifest.files[0], delta.digest("w"), (base.digest("w"),))
         for (base, target), delta in zip(pairwise(models), deltas, strict=True)
     )
     targets = {digest: machine.path(digest) for digest in models[-1].content}
-    return machine.transfers.fetch(models[-1].manifest, targets, plan, True, recipe=Recipe(tuple(hops)))
+    return machine.transfers.fetch(models[-1].manifest, targets, plan, True, recipe=Recipe(tuple(hops), cold))
 
 
 def flip(machine: Machine, model: Model, offset: int) -> None:
@@ -121,3 +124,13 @@ async def test_no_change_to_a_delta_that_passes_its_own_hash_gives_wrong_bytes(r
         await fetch.close()
         machine.path(models[-1].digest("w")).unlink()
     assert machine.transfers.context.unrebuilt_bytes and not machine.damaged
+
+
+async def test_a_peer_leaves_a_rebuilder_whose_disk_is_slow(rig):
+    models, deltas = await releases(rig, 0)
+    slow, sound = await holder_of(rig, models[0], *deltas), await holder_of(rig, models[1])
+    slow.transfers.context.disk_reads = RateLimiter(1000)
+    rebuilding = rebuild(slow, models, deltas, NO_SOURCE, cold=(models[0].digest("w"),))
+    await until(lambda: rebuilding._explain(0).slow)
+    await (await rig.machine()).get(models[1], FetchPlan((Route((slow.peer, sound.peer), 600.0),)))
+    assert sound.transfers.sent_bytes

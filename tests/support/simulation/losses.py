@@ -103,7 +103,7 @@ class World(Cluster):
         return []
 
     async def read(self, kind: type, names: list[str]) -> dict:
-        return {name: SimpleNamespace(manifest=self.models[name]) for name in names}
+        return {name: SimpleNamespace(manifest=self.models[name], delta=None) for name in names}
 
     async def vouch(self, name: str, question: VerifyCopies) -> Answer:
         number, node = self.rng.getrandbits(62), self.nodes[name]

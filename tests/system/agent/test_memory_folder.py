@@ -77,3 +77,12 @@ def test_a_confined_server_starts_and_reloads_from_memory_through_a_restart_of_i
             assert [copy.in_memory for copy in client.copies(version=version)] == [True]
             processes.add(answer["process"])
     assert len(processes) == 1
+
+
+def test_a_copy_under_an_earlier_memory_dir_is_still_found_and_freed(disk, tmp_path):
+    disk.perform(MAKE)
+    (larger := tmp_path / "larger").mkdir()
+    later = Disk(disk.directory, memory_dir=str(larger))
+    assert "copies/m@1/a" in later.survey(2).files
+    later.perform(DiskJob(3, tuple(durable.remove_from_memory("m@1"))))
+    assert not os.listdir(disk.memory.path)

@@ -11,12 +11,17 @@ import pytest
 from tests.support.clusters.local import (
     PATIENCE_S,
     eventually,
+    publish,
     restart_agent,
     run_replicas,
     sha256_of_files,
+    weightline,
     write_model,
 )
+from tests.support.publish.deltas import next_release
 from weightline.client import State
+from weightline.lab.bench.origin_disk import OriginDisk
+from weightline.lab.disks import flip_byte
 
 BIG = 300_000
 EMPTY_GRAPH = b"\x08\x08\x3a\x03\x12\x01g\x42\x02\x10\x11"
@@ -32,6 +37,16 @@ DEAD_FILE_SERVER = """
 import os, threading
 walk = os.walk
 os.walk = lambda top, *more: threading.Event().wait() if str(top).endswith("/dead") else walk(top, *more)
+"""
+NOEXEC_MEMORY = """
+import os
+real = os.statvfs
+def statvfs(path):
+    fields = list(real(path))
+    is_memory = "weightline-copies-" in os.path.realpath(path)
+    fields[8] = fields[8] & ~os.ST_NOEXEC | os.ST_NOEXEC * is_memory
+    return os.statvfs_result(fields)
+os.statvfs = statvfs
 """
 HUNG_DISK = """
 import os, time
@@ -187,3 +202,32 @@ def test_a_folder_whose_name_is_not_text_stops_no_agent(agent_with, tmp_path):
     restart_agent(cluster)
     serve(cluster, "m:1", write_model(tmp_path / "source", {"weights": BIG}))
     assert "Traceback" not in cluster.layout.log("m0").read_text()
+
+
+def test_a_last_copy_is_mended_from_the_same_bytes_under_another_of_its_paths(up, tmp_path):
+    cluster = up(machines=1, controllers=1)
+    source = write_model(tmp_path / "source", {"decoder": 10 * BIG})
+    shutil.copy(source / "decoder", source / "encoder")
+    copy = serve(cluster, "m:1", source)
+    with cluster.client() as client:
+        client.stop(version="m:1")
+        eventually(lambda: not any(each.pins for each in client.copies()))
+        for path in OriginDisk(cluster.layout.disk("origin")).weights():
+            os.unlink(path)
+        flip_byte(copy / "decoder")
+        (start,) = client.wait(client.start("m:1"), PATIENCE_S)
+    assert start.state is State.RUNNING and sha256_of_files(copy) == sha256_of_files(source)
+
+
+def test_a_version_with_a_program_goes_to_the_disk_if_none_can_run_in_memory(agent_with, tmp_path):
+    cluster = agent_with(NOEXEC_MEMORY)
+    source = publish(cluster, "m:0", 6_000_000)
+    run_replicas(cluster, "m:0", runtime="pin")
+    for number, has_program in ((1, False), (2, True)):
+        source = next_release(source, tmp_path / str(number))
+        if has_program:
+            (source / "serve").write_text("#!/bin/sh\n")
+        options = "--base", f"m:{number - 1}", "--in-memory"
+        assert weightline("publish", f"m:{number}", str(source), *options, cluster=cluster).returncode == 0
+        (start,) = run_replicas(cluster, f"m:{number}", runtime="pin")
+        assert ("weightline-copies-" in os.path.realpath(start.model_dir)) != has_program

@@ -27,10 +27,10 @@ async def agent(monkeypatch):
             confirmations.hear(scene.controller(asked.id))
         return bool(scene.controller)
 
-    async def first(wanted):
+    async def first(wanted, **options):
         if not tasks:
             group = SimpleNamespace(create_task=lambda work: tasks.append(asyncio.create_task(work)))
-            confirmations.begin(ConfirmElsewhere("m:1", MODEL), group)
+            confirmations.begin(ConfirmElsewhere("m:1", MODEL, **options), group)
         async with asyncio.timeout(20):
             while not wanted(event := await events.get()):
                 pass
@@ -64,6 +64,16 @@ async def test_without_a_controller_the_files_of_a_purged_version_are_not_called
     agent.origin.lost_among.return_value, agent.origin.has_purged = ("w",), AsyncMock(return_value=purged)
     answer = await agent.first(is_answer)
     assert (bool(answer.lost), "was purged" in (answer.problem or "")) == (not purged, purged)
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+async def test_a_disk_that_cannot_wait_gives_up_a_purged_copy_unless_another_version_needs_it(
+    agent, is_shared
+):
+    agent.controller, agent.origin.needed_among = None, AsyncMock(return_value=MODEL.files * is_shared)
+    agent.origin.lost_among.return_value, agent.origin.has_purged = ("w",), AsyncMock(return_value=True)
+    answer = await agent.first(is_answer, alone=True)
+    assert (answer.lost, bool(answer.problem)) == ((), is_shared)
 
 
 async def test_a_long_first_look_at_an_origin_that_answers_is_progress(agent):

@@ -613,3 +613,20 @@ def test_a_machine_that_has_yet_to_make_room_feeds_nobody_until_it_has_begun():
         node.is_hung = False
     cluster.run(10)
     assert set(cluster.holders("huge:1")) == roomless | roomy
+
+
+@pytest.mark.parametrize(("is_lost", "machines"), [(False, 3), (True, 4), (True, 5)])
+def test_a_large_rescue_leaves_a_receiver_for_another_last_copy(is_lost, machines):
+    cluster = holding(1, machines, cap_bytes=2000 * MB)
+    cluster.cache("huge:1", "m1")
+    staying = list(cluster.nodes.values())[2:]
+    for node in (*staying, cluster.nodes["m0"]):
+        node.is_hung = True  # So that no fetch ends.
+    cluster.submit(commands.SetDuty(("m0",), Duty.CORDONED))
+    if is_lost:
+        cluster.submit(commands.RecordDamage("huge:1", (), (Damage("w/huge", "huge"),)))
+    for leaver in ("m1", "m0"):
+        cluster.submit(commands.DrainBy((leaver,), Deadline("spot", cluster.now + 60, 60)))
+        cluster.run(1)
+    fetched = {name for node in staying for name in node.agent.state._guidance.wants.fetch}
+    assert fetched == {"huge:1", "old:1"}

@@ -344,3 +344,53 @@ def test_a_release_whose_base_has_gone_is_written_once_there_is_room():
     cluster.run(5)
     cluster.origin_is_away = True
     assert is_made_after_a_reboot(cluster, "hot:1")
+
+
+@pytest.mark.parametrize("by_rule", [False, True])
+def test_a_release_is_written_so_that_its_purged_base_can_go(by_rule):
+    cluster = Releases(1, memory_bytes=2 * SIZE)
+    assert [roll(cluster, f"hot:{number}") for number in range(3)] == [False, True, True]
+    for number in range(2):
+        cluster.submit(commands.RetireVersion(f"hot:{number}"))
+        cluster.submit(commands.PurgeVersion(f"hot:{number}", unattended=by_rule))
+    if by_rule:
+        cluster.run(30)
+        assert cluster.reports["m0"].written_bytes < 1.1 * SIZE
+        cluster.now += 3600
+    for _ in range(30):
+        cluster.run(1)
+        assert cluster.state.inventories["m0"].outlasts_reboot("hot:2")
+    assert cluster.nodes["m0"].held == {"hot:2"} and "hot:1~d" not in cluster.deltas_on("m0")
+    cluster.origin_is_away = True
+    cluster.nodes["m0"].agent.lose_power(Random(1), survival=0)
+    cluster.restart("m0")
+    cluster.run(5)
+    assert cluster.nodes["m0"].held == {"hot:2"}
+
+
+@pytest.mark.parametrize("folder", ["hot@1~kept~d", "hot@1~d"])
+def test_verify_reads_what_a_reboot_would_leave_of_a_release(folder):
+    cluster = Releases(1, memory_bytes=2 * SIZE)
+    assert [roll(cluster, f"hot:{number}") for number in range(2)] == [False, True]
+    if "kept" in folder:
+        keep(cluster, "hot:1", "asked")
+    agent = cluster.nodes["m0"].agent
+    files = [file for path, file in agent.disk.files().items() if path.startswith(f"copies/{folder}/")]
+    files[0].content = files[0].synced = Weights(len(files[0].content), None)
+    agent.tell(events.VerifyAsked(1, "hot:1"))
+    cluster.run(10)
+    assert agent.state.store.damaged_files == 1
+    assert all(file.content.digest for file in agent.disk.files().values() if type(file.content) is Weights)
+
+
+@pytest.mark.parametrize("folder", ["hot@1~kept~d", "hot@1~d"])
+def test_a_purge_removes_what_a_crash_has_left_of_a_delta_or_a_backing(folder):
+    cluster = Releases(1)
+    disk = cluster.nodes["m0"].agent.disk
+    disk.take(actions.MakeFolder(f"staging/{folder}"))
+    disk.take(actions.Write(f"staging/{folder}/head", b"weights"))
+    cluster.restart("m0")
+    cluster.run(1)
+    purge(cluster, 1)
+    cluster.run(2)
+    assert f"staging/{folder}/head" not in disk.files()

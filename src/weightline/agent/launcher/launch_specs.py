@@ -35,6 +35,7 @@ from weightline.agent.launcher.runtimes import (
     WITH,
     Runtime,
 )
+from weightline.agent.memory_links import memory_folders
 from weightline.common.config import JOIN_TOKEN_NAME, AgentConfig, OriginAccess
 from weightline.common.light_python import light_python
 from weightline.policy.agent import layout
@@ -161,12 +162,12 @@ class LaunchSpecBuilder:
         key = credentials / "key.pem" if root.is_relative_to(credentials) else credentials
         join_token = config_file and config_file.with_name(JOIN_TOKEN_NAME)
         neighbours = [credentials.parent.parent / name for name in _NEIGHBOURS]
-        in_memory = layout.memory_folder(str(root), config.memory_dir)
+        in_memory = memory_folders(root, config.memory_dir)
         if config.memory_dir != SHARED_MEMORY:
             # As for the caches. Each server has a /dev/shm of its own.
             with suppress(OSError):
-                os.mkdir(in_memory, 0o700)
-        own = (config_file, join_token, config.runtimes_file, key, self.caches, in_memory, *neighbours)
+                os.mkdir(in_memory[0], 0o700)
+        own = (config_file, join_token, config.runtimes_file, key, self.caches, *in_memory, *neighbours)
         # A local cluster hides its cluster file, and beside that what all its nodes keep.
         labs = [os.path.dirname(path) for path in config.hide if os.path.basename(path) == _CLUSTER_FILE]
         labs = [lab for lab in labs if within(os.path.abspath(credentials), os.path.realpath(lab))]

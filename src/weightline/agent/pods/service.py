@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from weightline.agent.memory_links import memory_folders
 from weightline.agent.pods import pin_files
 from weightline.agent.pods.mounts import is_missing, mounted_versions, strays, unmounted
 from weightline.common.config import MEMORY_DIR
@@ -49,7 +50,7 @@ class PodService:
         memory_dir: str = MEMORY_DIR,
     ) -> None:
         self._root = root
-        self._memory_folder = Path(layout.memory_folder(str(root), memory_dir))
+        self._folders = [root / layout.COPIES, *map(Path, memory_folders(root, memory_dir))]
         self._state = state
         self._tasks = tasks
         self._emit = emit
@@ -256,9 +257,8 @@ class PodService:
         self._emit(events.MountsScanned(job, await self._find_mounts()))
 
     async def _find_mounts(self, deleted: bool = False) -> frozenset[str]:
-        copies, in_memory = self._root / layout.COPIES, self._memory_folder
         return await _ask_mount_tables(
-            lambda: mounted_versions(copies, deleted) | mounted_versions(in_memory, deleted)
+            lambda: frozenset(v for folder in self._folders for v in mounted_versions(folder, deleted))
         )
 
 

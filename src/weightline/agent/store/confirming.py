@@ -98,9 +98,11 @@ class Confirmations:
         if (manifest := saved or order.manifest) is None:
             return LookedElsewhere(order.version, problem="it has no record of that version")
         answer = await self._read(order, Needed(0, manifest.files, saved))
-        if answer.lost and await self._origin.has_purged(order.version):
-            return LookedElsewhere(order.version, problem=_PURGED)
-        return answer
+        if not (answer.lost and await self._origin.has_purged(order.version)):
+            return answer
+        if order.alone:
+            answer = await self._read(order, Needed(0, await self._origin.needed_among(manifest.files)))
+        return LookedElsewhere(order.version, problem=_PURGED) if answer.lost else answer
 
     async def _read(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
         version, files, before = order.version, needed.files, self._origin.proof_bytes

@@ -46,6 +46,7 @@ from weightline.records.reasons import Code, Reason, WeightlineError
 
 _LISTABLE = stat.S_IRUSR | stat.S_IXUSR
 _UNCOUNTED = (layout.LOGS, layout.POD_PINS, "lost+found")
+_UNLISTABLE = (errno.EACCES, errno.EPERM, errno.EIO, errno.EUCLEAN, errno.EBADMSG)
 _FULL = (errno.ENOSPC, errno.EDQUOT)
 
 
@@ -130,7 +131,7 @@ class Disk:
         self.recent_reads = RecentReads()
         stamps, folders, manifests, in_memory = {}, [], [], set(self.memory.names())
         # What others keep here may be private, or vanish meanwhile. That fails no survey.
-        for path, status in self._walk(in_memory.copy()):
+        for path, status in self._walk():
             if self._leads_to_memory(path, status):
                 folders.append(path)
                 in_memory.add(os.path.basename(path))
@@ -151,10 +152,10 @@ class Disk:
             self.memory.free(name)
         return DiskScanned(job, stamps, tuple(folders), tuple(filter(None, manifests)), frozenset(in_memory))
 
-    def _walk(self, in_memory: set[str]) -> Iterator[tuple[str, os.stat_result]]:
+    def _walk(self) -> Iterator[tuple[str, os.stat_result]]:
         for path, status in trees.walk(str(self.root), _is_excused, _UNCOUNTED):
             yield path, status
-            if self._leads_to_memory(path, status) and os.path.basename(path) in in_memory:
+            if self._leads_to_memory(path, status) and self.memory.has_target_of(self.path(path)):
                 inside = trees.walk(self.path(path), lambda *_: True)
                 yield from ((f"{path}/{below}", each) for below, each in inside)
 
@@ -279,8 +280,8 @@ def _foreign_bytes(status: os.stat_result) -> int:
 
 
 def _is_excused(path: str, error: OSError) -> bool:
-    """A private folder inside a copy is the trouble of that copy alone."""
-    return _is_foreign(path) or (isinstance(error, PermissionError) and path.count("/") > 2)
+    """A copy's folder that is private or unreadable is the trouble of that copy alone."""
+    return _is_foreign(path) or (error.errno in _UNLISTABLE and path.count("/") > 1)
 
 
 def _is_foreign(path: str) -> bool:

@@ -1,11 +1,14 @@
 """Fills the files of a staged copy: from this machine where it can, and otherwise by a transfer."""
 
 import asyncio
+import errno
 import logging
 import os
+import stat
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -158,6 +161,11 @@ class Filling:
         """The transfer hashes whatever is put in the files here, and keeps only what is right."""
         disk, wanted = self._disk, {}
         local = {source.file.digest: source for source in self.order.local}
+        repeats: dict[str, list[str]] = {}
+        for file in self.order.files:
+            path = disk.path(f"{self.order.folder}/{file.path}")
+            if file is not self._firsts[file.digest] and os.lstat(path).st_size:
+                repeats.setdefault(file.digest, []).append(path)
         for digest, file in self._firsts.items():
             path = disk.path(self._paths[digest])
             if self._cancelled:
@@ -165,6 +173,7 @@ class Filling:
             if has_bytes := os.lstat(path).st_size:
                 files.uncache(path)
             twin = [disk.path(each) for each in local[digest].paths] if digest in local else []
+            twin = twin or list(islice((e for e in repeats.get(digest, ()) if self._is_right(e, file)), 1))
             if twin and (not has_bytes or self._mends(twin, path, file)):
                 # The other copy may have been evicted or damaged since.
                 with suppress(OSError):
@@ -178,14 +187,21 @@ class Filling:
 
     def _mends(self, twin: list[str], path: str, file: FileEntry) -> bool:
         """Only a twin that is right may overwrite what is staged, which may be the last good bytes."""
+        return not self._is_right(path, file) and any(self._is_right(each, file) for each in twin)
+
+    def _is_right(self, path: str, file: FileEntry) -> bool:
         done_bytes = self._done_bytes
+        verdict = files.is_right(path, file, self._go_on)
+        self._done_bytes = done_bytes
+        return verdict
 
-        def is_right(each: str) -> bool:
-            verdict = files.is_right(each, file, self._go_on)
-            self._done_bytes = done_bytes
-            return verdict
-
-        return not is_right(path) and any(map(is_right, twin))
+    def _require_runnable(self) -> None:
+        """Fails a copy with a program in a tmpfs that lets none run, so that it goes to the disk instead."""
+        folder = self._disk.path(self.order.folder)
+        if os.statvfs(folder).f_flag & ~os.statvfs(self._disk.root).f_flag & os.ST_NOEXEC:
+            for path in (f"{folder}/{file.path}" for file in self.order.files):
+                if os.lstat(path).st_mode & stat.S_IXUSR:
+                    raise OSError(errno.EACCES, "it is a program, and `memory_dir` is mounted noexec", path)
 
     def _allocate(self, sizes: dict[str, int]) -> None:
         """Writes to ext4 are twice as fast if the blocks are there.
@@ -211,6 +227,7 @@ class Filling:
             else:
                 with files.open_file(self._disk.path(path)) as file:
                     files.settle_mode(file.fileno())
+        self._require_runnable()
         fetched = {
             digest: FetchedFile(mapped, self._leases[self._paths[digest]], chunk_lists[digest])
             for digest, mapped in self._mapped.items()

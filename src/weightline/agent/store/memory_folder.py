@@ -7,9 +7,9 @@ import stat
 from pathlib import Path
 
 from weightline.agent import trees
+from weightline.agent.memory_links import folder_behind, memory_folders
 from weightline.agent.store import files
 from weightline.agent.store.page_locks import has_memory_for
-from weightline.policy.agent import layout
 
 
 class MemoryFolder:
@@ -17,20 +17,24 @@ class MemoryFolder:
 
     def __init__(self, root: Path, memory_dir: str) -> None:
         self._root = root
-        self.path = layout.memory_folder(str(root), memory_dir)
+        self._paths = memory_folders(root, memory_dir)
+        self.path = self._paths[0]
 
     def names(self) -> list[str]:
-        return os.listdir(self.path) if self._is_own() else []
+        return [name for path in filter(_is_own, self._paths) for name in os.listdir(path)]
 
     def is_linked_from(self, link: str) -> bool:
         """Also if the files have gone."""
-        return os.path.islink(link) and os.readlink(link) == f"{self.path}/{os.path.basename(link)}"
+        return folder_behind(link, self.path) is not None
+
+    def has_target_of(self, link: str) -> bool:
+        return _is_own(os.path.dirname(os.readlink(link)))
 
     def make(self, link: str, size: int) -> None:
         """Makes an empty folder, and a link to it with the same name. Raises OSError."""
         if not os.path.lexists(self.path):
             os.mkdir(self.path, 0o700)
-        if not self._is_own():
+        if not _is_own(self.path):
             raise OSError(errno.EEXIST, "it is another user's", self.path)
         # No more users can reach it than can reach the store.
         is_open = all(os.stat(folder).st_mode & stat.S_IXOTH for folder in (self._root, *self._root.parents))
@@ -43,9 +47,10 @@ class MemoryFolder:
         os.symlink(f"{self.path}/{name}", link)
 
     def free(self, name: str) -> None:
-        if self._is_own():
-            trees.remove(f"{self.path}/{name}")
+        for path in filter(_is_own, self._paths):
+            trees.remove(f"{path}/{name}")
 
-    def _is_own(self) -> bool:
-        status = files.status_of(self.path)
-        return status is not None and stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid()
+
+def _is_own(folder: str) -> bool:
+    status = files.status_of(folder)
+    return status is not None and stat.S_ISDIR(status.st_mode) and status.st_uid == os.geteuid()

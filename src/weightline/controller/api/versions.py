@@ -203,9 +203,7 @@ async def verify_copies(api: Api, body: views.VerifyBody) -> Page[views.Verified
         if (version := api.version(body.version)).barred:
             raise WeightlineError.of(not_allowed(version.name, version.terms))
     machines = {api.machine(name).name for name in body.machines} or {
-        name
-        for name in (api.state.holding_any(body.version) if body.version else api.state.inventories)
-        if api.state.inventories[name].versions and not api.machine(name).dead
+        name for name in api.state.with_files_of(body.version) if not api.machine(name).dead
     }
     slots = asyncio.Semaphore(VERIFY_AT_ONCE)
 

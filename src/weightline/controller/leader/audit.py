@@ -19,7 +19,7 @@ from weightline.origin.tasks import in_parallel
 from weightline.policy.sites.places import is_guest
 from weightline.policy.state import Transition
 from weightline.records.commands import Command, Outcome, RecordDamage
-from weightline.records.machines import Duty, Machine
+from weightline.records.machines import Duty, Machine, copy_folder
 from weightline.records.manifests import FileEntry
 from weightline.records.names import shown, version_of
 from weightline.records.reasons import Code, WeightlineError
@@ -139,6 +139,9 @@ class Audit:
         files = (shown(damage[0].path) + (" and other files" if damage[1:] else "")) if damage else "a file"
         if holders := self._catalog.state.holders.get(name) or self._catalog.state.writing_back(name):
             source = f"the copy on {min(holders)} (`weightline copies {name}` gives its path)"
+        elif withdrawn := self._catalog.state.stopgaps(name):
+            folder = self._catalog.state.inventories[min(withdrawn)].copies_dir
+            source = f"the version's own files in {folder}/{copy_folder(name)} on {min(withdrawn)}"
         elif self._catalog.state.holding_any(name):
             source = (
                 "the model's original folder or URL, or one folder into which you copy a part of each rank "

@@ -237,6 +237,8 @@ class ConfirmElsewhere(Data):
     """No eviction waits for it."""
     only_look: bool = False
     """It is enough that the files are there, so no large one is read."""
+    alone: bool = False
+    """The disk cannot wait for a controller to say which files of a purged version are needed."""
 
 
 StoreAction = (

@@ -5,7 +5,7 @@ from math import inf
 
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, Stage
 from weightline.policy.agent.last_copies import LastCopies
-from weightline.policy.agent.layout import backed_by, is_backing, version_in
+from weightline.policy.agent.layout import backed_by, backing_of, is_backing, version_in
 from weightline.policy.agent.leases import Leases
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.stages import Stages
@@ -139,9 +139,10 @@ class Evictor:
         lost = self._usage.with_sources(self._last_copies.lost())
         staying = {*lost, *needs.ahead, *needs.spared, *needs.sources}
         free = [v for v in self._leases.orders.purged if v not in staying and not self._must_stay(v, needs)]
+        unfinished = (name for name in map(backing_of, free) if not self._must_stay(name, needs))
         copies, leftovers = self._usage.copies, self._usage.leftovers
         purged = Eviction(
-            [name for name in map(copy_folder, free) if name in leftovers],
+            [name for name in map(copy_folder, (*free, *unfinished)) if name in leftovers],
             [copies[v] for v in free if v in copies],
         )
         if purged.leftovers or purged.copies:
@@ -154,6 +155,9 @@ class Evictor:
     def evict_ripe(self, eviction: Eviction, needs: Needs, now: float) -> Room:
         """Evicts the part whose confirmations would lapse while others are awaited, and returns its room."""
         ripe = eviction.where(lambda version: needs.guided and self._last_copies.is_ripe(version, now))
+        if self._last_copies.may_be_refused(self._usage.at_stake(eviction)):
+            # A mark does not lapse, and the room may never be enough.
+            ripe = ripe.where(lambda version: not self._leases.is_evictable(version, now))
         # One that is wanted here would take its room again at once.
         ripe = ripe.where(lambda version: version not in needs.ahead)
         unripe = [v for v in self._usage.at_stake(ripe) if not self._last_copies.may_go(v, now)]
@@ -186,7 +190,8 @@ class Evictor:
             # After the scheduler's list come the least recently used copies, and last those that are wanted
             # here for expected starts.
             expected = {*needs.ahead, *wants.reread}
-            order = [*wants.evict, *sorted(copies, key=lambda v: (v in expected, copies[v].used_at))]
+            by_use = sorted(copies, key=lambda v: (v in wants.warmed, v in expected, copies[v].used_at))
+            order = [*wants.evict, *by_use]
         else:
             order = [v for v in wants.evict[: wants.evict_for_warming] if v not in needs.ahead]
         order[:0] = [name for name in self._usage.deltas if target_of(name) not in copies]

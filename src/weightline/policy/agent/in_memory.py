@@ -12,6 +12,7 @@ from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.recipes import ingredients
 from weightline.policy.agent.stages import Stages
 from weightline.policy.footprint import footprint_in_memory
+from weightline.records.custody import CustodyOrders
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Hop, Manifest
 from weightline.records.names import delta_name, target_of
@@ -21,6 +22,10 @@ MOST_DELTAS = 16
 IDLE_S = 3600.0
 """The kernel cannot take a tmpfs's pages back, so a release that is idle for this long gives them up."""
 LEASE_RETURNS_S = 60.0
+ON_PURGED_S = 20.0
+"""A release rests on a purged base or delta for this long. It may be about to be purged too."""
+ON_RULED_OUT_S = 3600.0
+"""The same after a rule's purge, which follows every release. Writing each one would wear the disk out."""
 
 
 class InMemory:
@@ -42,6 +47,8 @@ class InMemory:
         self._recalled: set[str] = set()
         """Releases that were asked for beside a later one. Dropped early, they would be asked for again."""
         self._sources: dict[str, list[Copy]] = {}
+        self._on_purged: dict[str, float] = {}
+        """The releases that have a purged source, and since when."""
 
     def trace(self, usage: DiskUsage) -> None:
         """Works out what each release is made from."""
@@ -66,7 +73,8 @@ class InMemory:
         written = {copy.version for copy in usage.backings() if copy.stage is Stage.LISTED}
         unbacked = (self._sources[version] for version in self.kept if backing_of(version) not in written)
         self._evictor.beneath_kept = {copy.version for copy in chain(*filter(_have_not_failed, unbacked))}
-        return {copy.version for copy in chain(*self._sources.values())}
+        freed = {version for version in self._on_purged if backing_of(version) in written}
+        return {copy.version for v, sources in self._sources.items() if v not in freed for copy in sources}
 
     def on_disk(self, usage: DiskUsage) -> dict[str, Collection[Copy]]:
         """For each listed release in memory that would outlast a reboot, the copies that would make it."""
@@ -78,8 +86,14 @@ class InMemory:
                     found.setdefault(version, each)
         return found
 
-    def baseless(self) -> set[str]:
-        return {v for v, sources in self._sources.items() if not (sources and _have_not_failed(sources))}
+    def baseless(self, orders: CustodyOrders, now: float) -> set[str]:
+        """The releases that need a backing, since their sources have gone or must go."""
+        purged = dict.fromkeys(orders.purged, ON_PURGED_S) | dict.fromkeys(orders.by_rule, ON_RULED_OUT_S)
+        needed = {version: sources for version, sources in self._sources.items() if version not in purged}
+        waits_s = {v: min((purged.get(c.version, inf) for c in needed[v]), default=inf) for v in needed}
+        self._on_purged = {v: self._on_purged.get(v, now) for v in needed if waits_s[v] < inf}
+        due = {version for version, since in self._on_purged.items() if now >= since + waits_s[version]}
+        return due | {v for v, sources in needed.items() if not (sources and _have_not_failed(sources))}
 
     def owes(self, manifest: Manifest, usage: DiskUsage) -> bool:
         """Whether it is a kept release that has yet to be made again from the disk."""

@@ -94,6 +94,8 @@ class LastCopies:
         self.spare: tuple[str, ...] = ()
         self.latent: Collection[str] = ()
         """The versions that are here only as a base and deltas."""
+        self.warmed: Collection[str] = ()
+        """As in `Wants`."""
         self._leases = leases
         self._actions_due = actions_due
         self._checks: dict[str, _Check] = {}
@@ -212,6 +214,11 @@ class LastCopies:
             return True
         return self.may_go(version, now) and now >= self._checks[version].lapses_at - CONFIRMED_FOR_S / 2
 
+    def may_be_refused(self, versions: Iterable[str]) -> bool:
+        """Whether any of them rests on the origin, which has yet to show that it has its files."""
+        checks = (self._checks.get(v) for v in versions if v in self._checks or v in self._leases.orders.sole)
+        return not all(check and (check.confirmed or isinstance(check.news, Confirming)) for check in checks)
+
     def late(self, now: float) -> list[str]:
         return [version for version, check in self._checks.items() if check.is_late(now)]
 
@@ -249,9 +256,13 @@ class LastCopies:
             is_asked = version in asked and version not in self._leases.orders.last
             return 2 if is_asked or self._leases.has_other_custodian(version) else 4, 0.0
 
+        def place(copy: Copy) -> tuple[int, float]:
+            """A warmed copy follows all that are as ready to go, or that there is time to make so."""
+            return max(rank(copy), (4 if ahead else 1, inf)) if copy.version in self.warmed else rank(copy)
+
         lost, retired = set(self.lost()), set(self._leases.orders.retired)
         asked = {*self._pressing, *filter(self._leases.is_told_to_prove, self.spare)}
-        return sorted((copy for copy in victims if not (copy.version in lost and copy.precious)), key=rank)
+        return sorted((copy for copy in victims if not (copy.version in lost and copy.precious)), key=place)
 
     def unconfirmed(self, doubtful: Doubtful, now: float, alone: bool = False) -> list[str]:
         """Those that may not go yet. It asks about each of them."""
@@ -279,7 +290,7 @@ class LastCopies:
                 again = _Check(now, check.news, furthest=check.furthest) if check else None
                 self._checks[version] = again or _Check(now)
                 self._checks[version].only_look = only_look
-                self._actions_due.add(ConfirmElsewhere(version, manifest, only_look=only_look))
+                self._actions_due.add(ConfirmElsewhere(version, manifest, only_look=only_look, alone=alone))
         return waiting
 
     def _turns_to_origin(self, version: str, manifest: Manifest | None, waited_s: float) -> bool:

@@ -116,6 +116,7 @@ class AgentState:
         self._unsynced: tuple[str, ...] = ()
         self._remains: tuple[str, ...] = ()
         self._begun: tuple[str, ...] = ()
+        self._intact: tuple[str, ...] = ()
         self._partial = False
         self._sent_versions: tuple[object, ...] | None = None
         self._sent_report: Report | None = None
@@ -157,13 +158,23 @@ class AgentState:
             self._in_memory = listed, restorable, self.store.latent.names
             self._remains, self._begun, self._partial = self.store.remains(), self.store.begun(), False
             pinned = self.holdings.pinned() | self.holdings.recorded()
-            self._unsynced = self.store.in_write_back(pinned, now)
+            self._unsynced, self._intact = self.store.in_write_back(pinned, now), self.store.intact(pinned)
         elif self.store.condition is Condition.BROKEN:
             in_use = self.holdings.pinned().keys() - self.store.damage.versions
             self._versions, self._unsynced, self._partial = tuple(sorted(in_use)), (), True
+            self._intact = ()
         versions, unsynced, folder = self._versions, self._unsynced, self.settings.copies_dir
         deltas, in_memory = self.store.listed_deltas(), self._in_memory
-        lists = versions, unsynced, self._remains, self._partial, self._begun, deltas, *in_memory
+        lists = (
+            versions,
+            unsynced,
+            self._remains,
+            self._partial,
+            self._begun,
+            deltas,
+            *in_memory,
+            self._intact,
+        )
         if lists != self._sent_versions:
             self._sent_versions = lists
             self._sequence += 1

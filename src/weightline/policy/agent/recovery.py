@@ -90,6 +90,7 @@ def recover(
             usage.add(copy, footprint_in_memory(manifest))
         else:
             _list(usage, copy, folders[name], links, inodes)
+    intact = []
     for version in stranded:
         manifest = found.get(version, Manifest(MANIFEST_FORMAT, version, ()))
         fault = "a file does not match its checksum" if version in damaged else "its folder is incomplete"
@@ -97,12 +98,16 @@ def recover(
         if copy_folder(version) in early:
             copy.folder = layout.staged_path(version)
         copy.in_memory = copy_folder(version) in survey.in_memory
-        _strand(usage, copy, {} if copy.in_memory else folders.get(copy_folder(version), {}), inodes)
+        folder = folders.get(copy_folder(version), {})
+        own = {file.path: folder[file.path] for file in manifest.files if file.path in folder}
+        is_intact = version not in damaged and not copy.staged and _is_whole(manifest, own, survey.files)
+        intact += [manifest] * is_intact
+        _strand(usage, copy, {} if copy.in_memory else folder, inodes, is_intact)
 
     marks = (name + layout.DAMAGED for name in folders)
     # The record of a kept release is all that says how to make it again, so it stays through further crashes.
     owed = {copy_folder(m.version): m for m in survey.manifests if m.version in must_keep}
-    kept = {layout.MANIFESTS: {*names, *marks, *owed}, layout.CHUNK_LISTS: _listed_digests(whole)}
+    kept = {layout.MANIFESTS: {*names, *marks, *owed}, layout.CHUNK_LISTS: _listed_digests(whole + intact)}
     strays = [(top, name) for top in kept for name in tree[top] if name not in kept[top]]
     stray_bytes = sum(_room(tree[top][name].values()).bytes for top, name in strays)
     usage.used_bytes += stray_bytes
@@ -167,12 +172,14 @@ def _list(
     usage.enter(copy, files, list(shared), own.plus(overhead(copy.manifest)))
 
 
-def _strand(usage: DiskUsage, copy: Copy, folder: Stamps, inodes: dict[int, HeldFile]) -> None:
+def _strand(
+    usage: DiskUsage, copy: Copy, folder: Stamps, inodes: dict[int, HeldFile], is_intact: bool
+) -> None:
     """Counts a folder that a live server reads, and leaves it as it is, whatever it holds."""
     files = {path: inodes[stamp.inode] for path, stamp in folder.items() if stamp.inode in inodes}
     own = _room(stamp for path, stamp in folder.items() if path not in files)
-    # They can be read for a server that is yet to be offered, but nothing else relies on them.
-    unknown = {entry.path: HeldFile(entry, shareable=False) for entry in copy.manifest.files}
+    # They can be read for a server that is yet to be offered, or by peers, but nothing relies on them.
+    unknown = {entry.path: HeldFile(entry, shareable=False, whole=is_intact) for entry in copy.manifest.files}
     usage.enter(copy, unknown | files, list(dict.fromkeys(files.values())), own.plus(overhead(copy.manifest)))
 
 

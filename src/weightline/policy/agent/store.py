@@ -27,7 +27,7 @@ from weightline.policy.agent.health import DiskHealth
 from weightline.policy.agent.in_memory import InMemory
 from weightline.policy.agent.last_copies import LastCopies
 from weightline.policy.agent.latent import LatentVersions
-from weightline.policy.agent.layout import backed_by, is_backing
+from weightline.policy.agent.layout import backed_by, is_backing, version_in
 from weightline.policy.agent.leases import Leases
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.pins import Pin
@@ -251,10 +251,20 @@ class Store:
         leftovers = self.usage.at_stake(Eviction(list(self.usage.leftovers), []))
         return tuple(sorted({*(copy.version for copy in unlisted), *leftovers}))
 
+    def intact(self, pinned: Collection[str]) -> tuple[str, ...]:
+        """As in `Inventory`."""
+        copies = (
+            c for c in map(self.usage.copies.get, pinned) if c and c.stage is Stage.WITHDRAWN and c.files
+        )
+        whole = (copy.version for copy in copies if all(file.whole for file in copy.files.values()))
+        return tuple(sorted(version for version in whole if version not in self.damage.versions))
+
     def begun(self) -> tuple[str, ...]:
         """The versions of the leftovers that have no good file."""
-        versions = (each.manifest.version for each in self.usage.remains.values() if not each.precious)
-        return tuple(sorted(version for version in versions if not is_backing(version)))
+        usage = self.usage
+        versions = [each.manifest.version for each in usage.remains.values() if not each.precious]
+        versions += [version_in(name) for name in usage.leftovers if is_delta(name) and name.isprintable()]
+        return tuple(sorted({*map(backed_by, versions)} - usage.copies.keys()))
 
     def offer(self, files: Collection[HeldFile]) -> None:
         self._stages.offer(file.entry.digest for file in files)
@@ -305,6 +315,7 @@ class Store:
 
     def advance(self, needs: Needs, now: float, admit: Admit | None = None) -> None:
         self.last_copies.expire(now)
+        self.last_copies.warmed = needs.wants.warmed
         self._held_up = {}
         if self.condition is Condition.BROKEN:
             reason, failed_at = self._survey_failure
@@ -338,7 +349,7 @@ class Store:
             return needs
         self.in_memory.trace(self.usage)
         self._trace_sources()
-        baseless = self.in_memory.baseless().difference(self.leases.orders.purged)
+        baseless = self.in_memory.baseless(self.leases.orders, now)
         self._repairs |= {each.version: each for each in self._backings.review(self._stages, needs, baseless)}
         memory, wanted = self.in_memory, {**needs.awaited, **needs.ahead, **self._repairs}
         memory.refused &= wanted.keys()

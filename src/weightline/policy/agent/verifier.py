@@ -13,7 +13,7 @@ from weightline.policy.agent.locks import LONGEST_DELAY_S, Rest
 from weightline.policy.agent.memory import Memory
 from weightline.policy.agent.scrub import Scrub
 from weightline.policy.agent.store import Condition, Store
-from weightline.records.names import version_of
+from weightline.records.names import target_of, version_of
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 
@@ -78,6 +78,8 @@ class _Verification:
     first_job: int
     """Earlier inspections may have read a file before the question was asked."""
     pending: list[str]
+    beneath: Collection[str] = ()
+    """Those that are read only because a copy in memory would be made again from them."""
     checked: list[str] = field(default_factory=list)
     damaged: list[str] = field(default_factory=list)
     shadowed: list[str] = field(default_factory=list)
@@ -213,7 +215,9 @@ class Verifier:
             return
         held = (v for v, copy in self._store.usage.copies.items() if copy.committed and not copy.is_delta)
         versions = [v for v in held if asked.version in (None, v, version_of(v))]
-        self._verifications.append(_Verification(asked.question, self._actions_due.new_job(), versions))
+        beneath = sorted(self._store.usage.with_sources(versions).difference(versions))
+        job = self._actions_due.new_job()
+        self._verifications.append(_Verification(asked.question, job, versions + beneath, beneath))
 
     def progressed(self, done_bytes: dict[int, int], now: float) -> None:
         for running in (*self._running.values(), *self._confirming.values()):
@@ -463,7 +467,9 @@ class Verifier:
             elif max(copy.mend_at, self._crowded_until) <= now and not self._running:
                 copy.mend_at = inf
                 self._inspect([copy], [f for f in copy.files.values() if f.resident], now, gently=True)
-        copies += (copy for copy in self._store.usage.backings() if listed(copy.version))
+        usage = self._store.usage
+        beneath = sorted(usage.deltas.keys() & usage.with_sources(usage.in_memory))
+        copies += filter(None, map(listed, beneath))
         if turn := self._scrub.take_turn(copies, bool(self._running), now):
             key = (turn.copy.version, _BESIDE_STARTS) if turn.insists else (turn.copy.version,)
             self._running[key] = self._order(
@@ -538,9 +544,11 @@ class Verifier:
     def _settle(verification: _Verification, version: str, damaged: bool, shadowed: bool = False) -> None:
         if version in verification.pending:
             verification.pending.remove(version)
-            (verification.shadowed if shadowed else verification.checked).append(version)
-            if damaged:
-                verification.damaged.append(version)
+            shown = target_of(layout.backed_by(version))
+            if shadowed or version not in verification.beneath:
+                (verification.shadowed if shadowed else verification.checked).append(shown)
+            if damaged and shown not in verification.damaged:
+                verification.damaged.append(shown)
 
 
 def is_as_read(copy: Copy, event: Inspected) -> bool:

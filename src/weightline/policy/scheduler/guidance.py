@@ -341,6 +341,8 @@ class Guide:
 
     def _sources(self, version: str, swarm: _Swarm, receivers: dict[str, Receiver]) -> list[str]:
         holders = self._cache.state.sources(version)
+        if not any(map(self._is_reachable, holders)):
+            holders = self._cache.state.stopgaps(version)
         if not swarm.plans:  # An earlier leader may have chosen holders, and they should stay in use.
             details = (each.work.detail for each in receivers.values() if each.work and each.work.detail)
             swarm.sources |= dict.fromkeys(name for detail in details for name in detail.sources)

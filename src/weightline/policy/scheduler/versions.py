@@ -106,7 +106,10 @@ def warm(cache: SchedulerCache, planner: Planner, command: WarmVersion) -> None:
     if labels and not command.was_accepted and not any(labels.items() <= each for each in carried):
         named = ", ".join(map("=".join, labels.items()))
         raise WeightlineError(Code.NO_CAPACITY, f"the cluster has no machine labelled {named}")
-    version = replace(version, warm=command.copies, warm_requested_at=cache.now, warm_labels=labels)
+    if command.keep and command.copies:
+        version = replace(version, warm=version.warm or 0)
+    else:
+        version = replace(version, warm=command.copies, warm_requested_at=cache.now, warm_labels=labels)
     if command.keep or command.copies == 0:
         cache.write(replace(version, keep=command.copies, keep_set_at=cache.now, keep_labels=labels))
     else:

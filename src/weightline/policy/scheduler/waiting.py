@@ -81,7 +81,7 @@ class Waiting:
         wait.rejections += 1
         self._starts.faulty.rejections(start)[machine] = reason.code
         state, cause = self._cache.state, f"{machine} answered {reason.code}"
-        hopeless = origin_changed and not all(map(state.sources, self._maybe_lost(start)))
+        hopeless = origin_changed and not all(map(state.feeders, self._maybe_lost(start)))
         if hopeless or wait.rejections >= MAX_REJECTIONS:
             self._cache.end(start, State.FAILED, reason)
         elif self._starts.move(start, cause) is None:
@@ -113,11 +113,14 @@ class Waiting:
         """Lets machines that found no source try again if there is a holder, which may have been away."""
         rejections = self._starts.faulty.rejections(start)
         unfed = [machine for machine, code in rejections.items() if code is Code.ORIGIN_CHANGED]
-        if not (unfed and all(map(self._cache.state.live_holders, self._maybe_lost(start)))):
+        if not (unfed and all(map(self._live_feeders, self._maybe_lost(start)))):
             return False
         for machine in unfed:
             del rejections[machine]
         return True
+
+    def _live_feeders(self, name: str) -> list[str]:
+        return list(filter(self._cache.state.is_alive, self._cache.state.feeders(name)))
 
     def _maybe_lost(self, start: Start) -> list[str]:
         """Those of its versions that the origin has lost, or all if nobody knows which."""
@@ -129,7 +132,7 @@ class Waiting:
         state = self._cache.state
         for name in start.spec.versions:
             lost = (version := state.holdable(name)) and version.origin_broken
-            if lost and (holders := state.live_holders(name)) and all(map(self._liveness.is_away, holders)):
+            if lost and (holders := self._live_feeders(name)) and all(map(self._liveness.is_away, holders)):
                 message = f"the origin has lost a file of {name}, and its holder {min(holders)} is away"
                 return Reason(Code.MACHINE_SILENT, message, "last_copy")
         return None

@@ -7,7 +7,7 @@ from itertools import chain, islice
 from weightline.policy.planner.caching.demand import HOUR_S
 from weightline.policy.planner.caching.salvage import Salvage
 from weightline.policy.planner.caching.value import NONE_SPARED, Spared
-from weightline.policy.planner.caching.warmer import Warmer
+from weightline.policy.planner.caching.warmer import Warmer, dwarfs
 from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.masks import Mask, assign, members, prefer, shun, without
 from weightline.records.starts import StartSpec
@@ -140,6 +140,7 @@ class Requests:
         free = without(version.holders & fleet.alive, fleet.silent)
         for each in filter(self._warmer.is_nearly_lost, going):
             free = without(free, each.holders)
+        going = [each for each in going if not dwarfs(each, version)]
         return bool(free and version.incoming) or any(
             sum(index.rates.fetch_s(each) for each in going if each.holders >> holder & 1) < _TAKING_OFF_S
             for holder in members(free)
@@ -250,8 +251,7 @@ class Requests:
         """
         fleet, warmer, racks_used = self._fleet, self._warmer, 0
         idle = [f for f in version.fetches.values() if f.purpose is Purpose.OPERATOR and not f.is_awaited]
-        remaking = self._salvage.stranded_on(version, self._doomed)
-        idle = [fetch for fetch in idle if not remaking & fetch.host.bit]
+        idle = [] if self._salvage.stranded_on(version, self._doomed) else idle
         (keep, _, last), (keeping, asking) = self._counts(version), self._labelled(version)
         wanted_on = (
             _EVERY_MACHINE if last or self._is_stranded(version) else asking | (keeping if keep else 0)

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
-from weightline.policy.planner.index.masks import Mask, members, without
+from weightline.policy.planner.index.masks import Mask, members, prefer, without
 from weightline.records.machines import Inventory
 from weightline.records.reasons import Code
 
@@ -31,7 +31,22 @@ class Salvage:
         return left if left and not fleet.mask(others) & fleet.dependable else 0
 
     def begin(self, version: VersionState, machines: Mask, now: float) -> None:
+        """A copy that servers use cannot be made again in its place, so it feeds another machine."""
         warmer, index = self._warmer, self._warmer.index
+        fleet, inventories = index.fleet, self._inventories
+        intact = sum(
+            1 << i for i in members(machines) if version.name in inventories[fleet.hosts[i].name].intact
+        )
+        if intact:
+            others = without(fleet.dependable & fleet.large_enough(version.room_bytes), intact)
+            if not version.incoming & others:
+                warmer.fetch(
+                    version,
+                    prefer(warmer.able_to_rescue(version, others), fleet.usable),
+                    Purpose.OPERATOR,
+                    now,
+                )
+            return
         for host in (index.fleet.hosts[i] for i in members(warmer.able_to_rescue(version, machines))):
             victims = warmer.values.evictable(host, now, forced=True)
             index.begin_fetch(host, version, Purpose.OPERATOR, now).victims = tuple(victims)

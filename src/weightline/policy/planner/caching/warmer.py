@@ -21,6 +21,11 @@ _DISK_SHARE = 0.25
 """Background loads use at most this share of a disk's time, even if the kernel takes the memory back."""
 
 
+def dwarfs(version: VersionState, other: VersionState) -> bool:
+    """Whether the other's rescue should share a link with its own, and not wait until that has ended."""
+    return version.bytes > 2 * other.bytes
+
+
 class Warmer:
     """Puts a copy on whichever of a few machines loses least by it."""
 
@@ -45,9 +50,19 @@ class Warmer:
     def able_to_rescue(self, version: VersionState, among: Mask) -> Mask:
         """Machines that lack it. One with an idle link is best, but only as urgent a rescue is waited for."""
         urgent = (each for each in self.index.in_flight if self._holds_its_own(each, version))
-        rescuing = reduce(or_, (each.incoming for each in urgent), 0)
+        rescuing = reduce(or_, (self._withheld(each, version) for each in urgent), 0)
         able = without(among, version.holders | version.incoming | rescuing | self.stalled.get(version, 0))
         return shun(able, self.index.fetching)
+
+    def _withheld(self, rescue: VersionState, rival: VersionState) -> Mask:
+        """The receivers that a rescue does not share. For a rival's first copy that is one at most."""
+        dependable = self._fleet.dependable
+        if (rival.at_hand | rival.incoming) & dependable:
+            return rescue.incoming
+        outranks = self.is_nearly_lost(rescue) and not self.is_nearly_lost(rival)
+        if rescue.at_hand & dependable or (dwarfs(rescue, rival) and not outranks):
+            return 0
+        return next((fetch.host.bit for fetch in rescue.fetches.values()), 0)
 
     def is_nearly_lost(self, version: VersionState) -> bool:
         """Whether the origin has lost it, and no dependable machine has it."""
