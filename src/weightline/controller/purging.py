@@ -9,12 +9,12 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from weightline.catalog.archive import with_files
+from weightline.controller.other_fleets import other_fleets
 from weightline.etcd.lasting import Lasting
 from weightline.origin import neighbours
 from weightline.origin.tasks import in_parallel
 from weightline.policy.needs import refuse_new_purge
 from weightline.policy.scheduler.versions import require_retired
-from weightline.policy.sites.membership import news_in, own_site
 from weightline.policy.sites.places import unknown_version
 from weightline.publish.abandoned import abort_old_uploads
 from weightline.records.commands import PurgeVersion, RetireVersion
@@ -22,7 +22,6 @@ from weightline.records.deltas import all_stored
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import Retention
-from weightline.records.sites import Site
 from weightline.records.versions import Version
 from weightline.records.views import Purged
 
@@ -168,29 +167,18 @@ async def _other_users(
     if unnoted := {name for name, each in lists.items() if not each.has_noted_all} - _lost(lists, revived):
         doubts = await in_parallel(partial(neighbours.may_lack_notes, core.origin), versions)
         savers |= {version: savers[version] | unnoted for version in compress(versions, doubts)}
-    fleet = former_fleet(me, lists) if me else {}
+    fleets = other_fleets(
+        me, {name: lists[name] for name in lists.keys() - _lost(lists, revived)}, core.origin.bucket
+    )
 
-    def users_beside(version: str) -> tuple[str, ...]:
-        users = set(users_of(version, savers[version], lists, own, revived))
-        if fleet and core.catalog.state.versions[version].claimant.site:
-            # It is the fleet's, even if no other site has used it yet.
-            rulings = filter(None, (each.rulings.get(version) for each in fleet.values()))
-            users.update(() if any(ruling.purged for ruling in rulings) else fleet)
-        return tuple(sorted(users & fleet.keys() if force else users))
+    async def users_beside(version: str) -> tuple[str, ...]:
+        noted, users = users_of(version, savers[version], lists, own, revived), set[str]()
+        for fleet in (each for each in fleets if each.is_former or not force):
+            has_it = await fleet.has(core.catalog.state.versions[version])
+            users.update(cluster for cluster in fleet.lists if has_it or cluster in noted)
+        return tuple(sorted(users.union(() if force else noted)))
 
-    return {version: users_beside(version) for version in versions}
-
-
-def former_fleet(me: Site, lists: Mapping[str, Lasting]) -> dict[str, Lasting]:
-    """The lists of the sites that go on without this one, which may not have heard of its removal."""
-    known = {me.name: me}
-    known |= {s.name: s for s in news_in(known, (s for each in lists.values() for s in each.sites.values()))}
-    members = {(site.fleet, site.name, site.tenure) for site in known.values() if not site.removed}
-    return {
-        cluster: each
-        for cluster, each in (lists.items() if known[me.name].removed else ())
-        if (site := own_site(each.sites)) and (site.fleet, site.name, site.tenure) in members
-    }
+    return dict(zip(versions, await in_parallel(users_beside, versions), strict=True))
 
 
 def users_of(

@@ -92,7 +92,8 @@ class Retainer:
             if uncleared := [
                 each for each in map(self._state.versions.get, ruled) if each and each.uncleared
             ]:
-                await purging.clear(self._core, uncleared)
+                if agreed := [each for each in uncleared if self._is_purged_for_all(each.name)]:
+                    await purging.clear(self._core, agreed)
                 for first in range(0, len(uncleared), MOST_AT_ONCE):
                     names = (each.name for each in uncleared[first : first + MOST_AT_ONCE])
                     await self._core.submit(NoteCleared(tuple(names)))
@@ -172,7 +173,10 @@ class Retainer:
             return
         if not core.catalog.recovering and all(map(core.sites.is_reachable, nearest_trusted(core.sites))):
             purged = [
-                name for rule in rules for name in state.tags.get(rule.name, ()) if self._is_purged(name)
+                name
+                for rule in rules
+                for name in state.tags.get(rule.name, ())
+                if self._is_purged_for_all(name)
             ]
             keys = await whole_sizes(core.origin.bucket, layout.VERSIONS)
             for name in (name for name in purged if layout.version_key(name) in keys):
@@ -183,6 +187,11 @@ class Retainer:
     def _is_purged(self, name: str) -> bool:
         fate = self._state.versions.get(name) or self._state.rulings.get(name)
         return fate is not None and fate.purged
+
+    def _is_purged_for_all(self, name: str) -> bool:
+        """What a site purged before it joined, or while it was removed, is no rule's to finish."""
+        ruling = self._state.rulings.get(name)
+        return bool(ruling and ruling.purged) if self._core.names.are_shared else self._is_purged(name)
 
     def _to_look_at(self, rule: Retention) -> list[str]:
         """Its tags that are not purged, if there are more than it keeps in any case."""

@@ -15,6 +15,7 @@ from functools import lru_cache
 from pathlib import Path
 
 from weightline.common.files import sync
+from weightline.origin.reserve import Reserve
 
 KEY = re.compile(r"\w[\w./-]{0,249}", re.ASCII)
 _OPEN_FILES = 32
@@ -47,7 +48,7 @@ class Draft:
         # The kernel takes one write to a file at a time too, but its other writers spin.
         with self._writing:
             if os.pwrite(self.file.fileno(), block, offset) != len(block):
-                raise OSError("the disk is full")
+                raise OSError(errno.ENOSPC, "the disk is full")
 
     def sync(self) -> None:
         """Linux reports a failed write-back to one caller only, and then takes those pages for clean."""
@@ -73,6 +74,7 @@ class ObjectFiles:
         shutil.rmtree(self._drafts, ignore_errors=True)
         for made in (self._objects, self._drafts):
             made.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.reserve = Reserve(self._drafts)
         self._scanned_as = self._objects.stat().st_mtime_ns
         self._keys = sorted(self.keys_on_disk())
         # What an earlier process linked but never acknowledged is about to be listed, and so counted on.

@@ -1,5 +1,6 @@
 """The stand-in for object storage: the part of S3 that we use, with bearer tokens and throttled reads."""
 
+import errno
 import logging
 import os
 import random
@@ -22,7 +23,7 @@ from weightline.origin.bucket import PAGE_KEYS, STAND_IN_BUCKET
 from weightline.origin.disk import KEY
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
 from weightline.origin.known_stores import open_store
-from weightline.origin.layout import copy_at
+from weightline.origin.layout import copy_at, is_data
 from weightline.origin.machine_tokens import credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
 from weightline.origin.passes import PassRights, holder_in, is_of_a_pass, suspension_key
@@ -73,6 +74,8 @@ class StandIn:
         except ConnectionError:
             raise
         except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT) and not _is_upload(request):
+                self._disk.reserve.release()  # For its next try.
             reply = _error(507, f"disk error at the origin: {error.strerror or error}")
         return reply
 
@@ -122,6 +125,8 @@ class StandIn:
             return self._list(request)
         if bucket != STAND_IN_BUCKET or not KEY.fullmatch(key):
             raise _no_such_object()
+        if _is_upload(request):
+            self._disk.reserve.hold()
         match request.command, request.query.get("uploadId"):
             case "GET" | "HEAD", None:
                 return self._get(request, key)
@@ -246,6 +251,11 @@ class StandIn:
             self._received.inc(len(block))
             yield at, block
             at += len(block)
+
+
+def _is_upload(request: Request) -> bool:
+    key = request.path[1:].partition("/")[2]
+    return request.command in ("PUT", "POST") and (is_data(key) or copy_at(key) is not None)
 
 
 def range_in(header: str, size: int) -> tuple[int, int]:

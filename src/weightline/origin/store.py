@@ -8,7 +8,7 @@ from contextlib import aclosing, suppress
 
 import msgspec
 
-from weightline.common.chunks import Buffer
+from weightline.common.chunks import HASH_BYTES, Buffer, hash_chunks
 from weightline.common.config import OriginAccess
 from weightline.net.network import Network
 from weightline.origin import layout
@@ -56,6 +56,8 @@ class Origin:
         self._holds: dict[str, array[int]] = {}
         self._failed_at: dict[str, float] = {}
         """By the id of a link: when its bucket last failed."""
+        self._right: dict[str, str] = {}
+        """By digest: the key of the copy that had a chunk right, after a read of it had gone wrong."""
         self._look_up = SharedCalls(self._list_copies)
 
     async def read(
@@ -100,6 +102,22 @@ class Origin:
                 problem = error
         raise _changed(file, problem)
 
+    async def prefer_right_copy(self, file: FileEntry, chunk: int) -> None:
+        """For a chunk that was read wrong. Clocks order a file's copies, and any publisher can add a link."""
+        copies = [copy for copy in await self._look_up(file.sha256) if copy.digest == file.digest]
+        offset = chunk * file.chunk_bytes
+        length = min(file.chunk_bytes, file.bytes - offset)
+
+        async def check(copy: StoredCopy) -> None:
+            with suppress(Gone, WeightlineError):
+                place, record = await self.copies.place(copy), await self.copies.record(copy)
+                pieces = place.bucket.stream(place.key, offset, length, file.bytes, place.version)
+                found = hash_chunks(b"".join([piece async for piece in pieces]), file.chunk_bytes)
+                if record.chunk_list.startswith(found, chunk * HASH_BYTES):
+                    self._right[file.digest] = copy.key
+
+        await in_parallel(check, copies if len(copies) > 1 else ())
+
     def forget_copies(self) -> None:
         """Drops the listed copies after a read gave wrong bytes, since a repair may have added one.
 
@@ -120,8 +138,8 @@ class Origin:
             if copy not in tried:
                 yield copy
 
-    def _last_failure(self, copy: StoredCopy) -> tuple[bool, float]:
-        return copy.unfit, self._failed_at.get(copy.id, 0.0)
+    def _last_failure(self, copy: StoredCopy) -> tuple[bool, bool, float]:
+        return copy.key != self._right.get(copy.digest), copy.unfit, self._failed_at.get(copy.id, 0.0)
 
     async def _list_copies(self, sha256: str) -> list[StoredCopy]:
         return (await self.bucket.hedged(lambda: self.copies.find([sha256])))[sha256]
@@ -228,18 +246,22 @@ class Origin:
 
     async def adopt(self, claim: Claim, cluster: str) -> bool:
         """As `note_saved`. It also holds the files, if their publisher's hold has gone."""
+        return await self._hold_again(claim) and await self.note_saved(claim.manifest.version, cluster)
+
+    async def _hold_again(self, claim: Claim) -> bool:
+        """False if it has no hold because it is purged."""
         name, folder = claim.manifest.version, layout.holds_folder(claim.manifest.version)
         holds = await self.bucket.sizes(folder)
         if any(not layout.is_mark(key) and layout.hold_mark_key(key) not in holds for key in holds):
-            return await self.note_saved(name, cluster)
+            return True
         if await self._is_given_up(name):
             return False
         hold = f"{folder}/{layout.new_id()}"
         hashes = sorted({file.sha256 for file in all_stored(claim.manifest, claim.delta).files})
         await self._put(hold, msgspec.json.encode(hashes))
-        if not (is_whole := await self.note_saved(name, cluster)):
+        if is_given_up := await self._is_given_up(name):
             await self.bucket.delete(hold)
-        return is_whole
+        return not is_given_up
 
     async def _is_given_up(self, version: str) -> bool:
         # In this order, since a purge replaces the first with the second.
@@ -274,7 +296,7 @@ class Origin:
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
 
     async def mend_claim(self, saved: Claim, cluster: str = "", is_site: bool = False) -> None:
-        """Writes the record of a saved version again if it is missing or damaged. A restore has no other.
+        """Writes a saved version's record and hold again if they are lost. Restores and purges go by them.
 
         It never replaces one that its checksum shows to be whole. It also notes that `cluster` has
         another's version, which release 0.6.0 did not, and what a site had saved before it became one.
@@ -309,6 +331,8 @@ class Origin:
             log.warning("wrote the origin's record of %s again, since it was lost or damaged", name)
         if not await self._read_spare(key):
             await self.keep_spare(owner or saved)
+        with suppress(Gone):
+            await self._hold_again(owner or saved)
 
     async def claim_of(self, version: str) -> Claim | None:
         return await self._read_claim(layout.version_key(version))

@@ -100,6 +100,7 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
     retired = [version for version in versions if version.retired]
     deltas = (*inventory.deltas, *filter(is_delta, inventory.begun)) if inventory else ()
     spent = (name for name in deltas if (made := state.versions.get(version_of(name))) and made.purged)
+    purged = (*(version.name for version in retired if version.purged), *spent)
     return CustodyOrders(
         tuple(held),
         tuple(last),
@@ -109,10 +110,11 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
         tuple(guarded),
         tuple(prove),
         tuple(version.name for version in retired),
-        (*(version.name for version in retired if version.purged), *spent),
+        purged,
         room_bytes,
         tuple(thin),
         tuple(version.name for version in versions if version.origin_broken and not version.purged),
+        tuple(name for name in purged if state.versions[version_of(name)].purged_by_rule),
     )
 
 

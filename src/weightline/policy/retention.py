@@ -30,6 +30,8 @@ class Tag(Data):
     damaged: bool = False
     let_go: bool = False
     """A rule has retired it, and was interrupted."""
+    republished: bool = False
+    """Its age is that of a publish in this site, and other sites know only that of an earlier claim."""
 
 
 def tags_in(state: CatalogState, names: Sequence[str], now: float) -> list[Tag]:
@@ -47,6 +49,7 @@ def tags_in(state: CatalogState, names: Sequence[str], now: float) -> list[Tag]:
         if version is None:
             return tag
         tag = replace(tag, age=_age(version), retired=version.retired, purged=version.purged)
+        tag = replace(tag, republished=bool(version.republished_at))
         let_go = ruling is not None and ruling.by_rule
         return replace(tag, guests=version.terms.guests, damaged=version.origin_broken, let_go=let_go)
 
@@ -76,6 +79,8 @@ def is_to_be_purged(state: CatalogState, version: Version) -> bool:
 
 def _age(version: Version) -> tuple[float, float]:
     """A claim of 0.6.0 has no time, so one that a restore has saved again may be of any age."""
+    if version.republished_at:
+        return version.republished_at, version.republished_at
     at = version.claimant.at or version.published_at
     return at, 0.0 if version.claimant.cluster and not version.claimant.at else at
 
@@ -106,6 +111,9 @@ def judge(rule: Retention, by_site: Mapping[str, list[Tag]]) -> dict[str, str]:
             purged.update([tag.name] * tag.purged)
             if reason := reason_to_keep(rule, tag):
                 reasons.setdefault(tag.name, f"in site {site}, {reason}" if site else reason)
+    for tag in (tag for tags in by_site.values() for tag in tags):
+        if tag.republished and tag.age:
+            ages[tag.name] = max(tag.age, ages[tag.name])
     usable = sorted(earliest for name, (_, earliest) in ages.items() if name not in unfit)
     older = {name for name in ages if len(usable) >= rule.last and ages[name][0] < usable[-rule.last]}
     older.update(tag.name for tags in by_site.values() for tag in tags if tag.let_go)

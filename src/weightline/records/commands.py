@@ -56,6 +56,8 @@ class SaveVersion(Data, tag=True):
     """Needs format 3."""
     is_new: bool = False
     """This very call has claimed the name, so no machine can have it yet."""
+    republished_at: float = 0.0
+    """As in `Version`."""
 
 
 class WarmVersion(Data, tag=True):

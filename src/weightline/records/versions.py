@@ -108,6 +108,8 @@ class Version(Data, tag="version"):
     purged_by_rule: bool = False
     after_restore: bool = False
     """It was first published after the last restore, so no machine that is unheard since has it."""
+    republished_at: float = 0.0
+    """Its place among its name's tags, if it was published here under an earlier claim."""
 
     def has_bytes_of(self, manifest: Manifest) -> bool:
         return self.archived == Archived.of(manifest) if self.archived else self.manifest.same_bytes(manifest)

@@ -1,10 +1,14 @@
 """What a join must settle about versions: whom they admit, and which of them are retired for all."""
 
 from collections.abc import Callable
+from functools import cache, partial
+from itertools import compress
 
 from weightline.origin import layout
 from weightline.origin.listing import whole_sizes
+from weightline.origin.register import Shelf, shelf_of
 from weightline.origin.store import Origin
+from weightline.origin.tasks import in_parallel
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Ruling
@@ -51,6 +55,12 @@ class Newcomers:
         beyond = await self._origin.saved_beyond(set(self._catalog.state.versions), note_damage=False)
         return any(guest in each.claim.terms.guests for each in beyond)
 
+    async def _registered(self, names: list[str]) -> set[str]:
+        """Those that this site's latest fleet has, which include what it saved before it had a name."""
+        shelves = cache(partial(Shelf, self._origin.bucket, self._sites.me.fleet if self._sites.me else ""))
+        found = await in_parallel(lambda name: shelves(shelf_of(name)).contents_of(name), names)
+        return set(compress(names, found))
+
     async def _declare_retirements(self, of_all: bool) -> None:
         """Turns what this cluster has retired on its own into rulings, for the sites that it is to have.
 
@@ -68,12 +78,16 @@ class Newcomers:
         keys = await whole_sizes(self._origin.bucket, layout.VERSIONS)
         savers, had_others = layout.savers_in(keys), len(state.sites) > 1
 
+        fleets = await self._registered([version.name for version in retired] if had_others else [])
+
         def is_gone(version: Version) -> bool:
             return version.purged and layout.purged_key(version.name) in keys
 
         def is_own(version: Version) -> bool:
             clusters = {version.claimant.cluster, *savers.get(layout.version_key(version.name), ())}
-            return clusters <= own and not (had_others and version.claimant.site)
+            return (
+                clusters <= own and not (had_others and version.claimant.site) and version.name not in fleets
+            )
 
         await self._hearsay.record_rulings(
             Ruling(version.name, purged=is_gone(version), guests=version.terms.guests)

@@ -6,7 +6,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Sequence
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from functools import partial
 from itertools import chain
 from statistics import median_high
@@ -77,6 +77,7 @@ LONGEST_PAUSE_S = 0.5
 
 A very low rate may come from a stall that waiting will not cure.
 """
+OTHER_COPIES_S = 5.0
 LOST_S = 30.0
 """A read that shows no progress for this long counts as lost.
 
@@ -172,6 +173,15 @@ class OriginSource:
         tally.arrived_bytes = self._reported_bytes - reported
         if self._reads and (oldest := self._reads[0].outcome).done() and oldest.exception():
             self.mover.wake() if tally.kept or tally.wrong else oldest.result()
+
+    def look_for_right_copy(self, wrong: Piece) -> None:
+        """So that the next try reads that one, if the origin has several."""
+        if wrong.chunk != CHUNK_LIST:
+            looking = self._reader.submit(
+                self._reader.origin.prefer_right_copy(wrong.file.entry, wrong.chunk)
+            )
+            wait([looking], OTHER_COPIES_S)
+            looking.cancel()
 
     def abort(self) -> None:
         self.mover.wake()

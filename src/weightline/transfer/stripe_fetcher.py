@@ -177,6 +177,8 @@ class StripeFetcher:
             if not is_shortage(error):
                 raise
             return self._failure(error)
+        if tally.wrong and isinstance(source, OriginSource):
+            source.look_for_right_copy(action.asked[len(tally.kept)])
         return self._try(source.attend, tally) or tally
 
     def _try(self, call: Callable[..., None], *arguments: object) -> events.Event | None:

@@ -103,3 +103,24 @@ async def test_an_examination_does_not_clear_a_later_report(leader):
     report(leader, "'b/a' is gone at the origin")
     versions.record_damage(leader, RecordDamage("m:1", before, ()))
     assert damaged(leader) == ["b/a"] and leader.version("m:1").origin_broken
+
+
+async def test_a_file_is_looked_at_again_once_another_site_withdraws_its_finding(monkeypatch):
+    monkeypatch.setattr("weightline.controller.leader.audit.POLL_S", 0.01)
+    monkeypatch.setattr("weightline.controller.leader.audit.ROUND_PAUSE_S", 3600)
+    cache, saved = SchedulerCache(), manifest("m:1")
+    cache.write(Version("m:1", saved, 1, 0.0))
+    lost = [Damage(saved.files[0].path, saved.files[0].sha256)]
+    examiner = SimpleNamespace(damage_in=AsyncMock(side_effect=lambda *_, **__: list(lost)))
+    submit = AsyncMock(side_effect=lambda command: versions.record_damage(cache, command))
+    catalog = SimpleNamespace(state=cache.state, loaded=True, cluster="")
+    audit = Audit(catalog, examiner, submit, lambda: True, time.time, {}, AsyncMock())
+    audit.found_elsewhere = lambda: {("paris", each.sha256) for each in lost}
+    running = asyncio.create_task(audit.run())
+    try:
+        await until(lambda: cache.version("m:1").origin_broken)
+        lost.clear()
+        await until(lambda: not cache.version("m:1").origin_broken)
+    finally:
+        running.cancel()
+        await asyncio.wait([running])

@@ -13,7 +13,7 @@ from tests.support.origin.pauses import Pauses
 from tests.support.origin.stand_in import listing, noise, read_all, save, write_folder
 from weightline.controller.purging import delete_files
 from weightline.etcd.lasting import Lasting
-from weightline.origin.layout import Claim
+from weightline.origin.layout import Claim, holds_folder
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
 
@@ -181,3 +181,12 @@ async def test_bytes_with_no_record_are_cleared_unless_the_record_comes_first(
     pauses.resume.set()
     await purge
     assert saved is None or await read_all(origin.reader(), saved.files) == {"w": noise(100_000)}
+
+
+async def test_a_mended_record_holds_its_files_against_a_neighbours_purge(origin, tmp_path):
+    writer, folder = origin.writer(), write_folder(tmp_path / "m", {"w": noise(50_000, 1)})
+    repaired, trial = [await save(writer, name, folder) for name in ("m:1", "trial:1")]
+    for hold in await writer.bucket.sizes(holds_folder("m:1")):
+        await writer.bucket.delete(hold)
+    await writer.mend_claim(Claim(repaired, 1))
+    assert await writer.purge(trial, []) == 0

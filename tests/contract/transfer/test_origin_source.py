@@ -7,12 +7,13 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.origin.seaweed import s3_server
 from tests.support.origin.stand_in import noise, save, write_folder
 from tests.support.transfer.rig import Model, Rig
 from weightline.common.config import OriginAccess
-from weightline.origin import bucket
+from weightline.origin import bucket, layout
 from weightline.origin.server import StandIn
 from weightline.origin.store import Origin
 from weightline.records.plans import FetchPlan
@@ -127,3 +128,18 @@ async def test_a_real_s3_server_is_read_alike_also_in_place(rig: Rig, tmp_path: 
             manifest = await save(Origin(access), f"m:{number}", source, in_place=in_place)
             model = Model(manifest, {file.digest: files[file.path] for file in manifest.files})
             await (await rig.machine(origin=access)).get(model, FetchPlan())
+
+
+@pytest.mark.parametrize("size", [30_000, 3_000_000])
+@pytest.mark.parametrize("wrong", [0, 1])
+async def test_a_right_copy_at_the_origin_is_read_whichever_seems_the_newer(
+    rig: Rig, tmp_path: Path, size: int, wrong: int
+) -> None:
+    model, writer = await rig.publish({"w": noise(size, 1)}, "twice:1"), rig.origin.writer()
+    (first,) = (await writer.copies.find([sha256 := model.manifest.files[0].sha256]))[sha256]
+    copies = first, replace(first, id=layout.new_id())
+    await writer.bucket.put(copies[1].key, await writer.bucket.get(first.key))
+    for copy in copies:
+        await writer.bucket.delete(key := (await writer.copies.place(copy)).key)
+        await writer.bucket.put(key, noise(size, 2 if copy is copies[wrong] else 1))
+    await (await rig.machine()).get(model, FetchPlan())

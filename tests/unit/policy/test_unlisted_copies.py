@@ -62,3 +62,13 @@ def test_a_copy_in_write_back_feeds_a_start_once_the_origin_has_lost_it():
     start = cluster.start("rare:1", "m1")
     cluster.run(10)
     assert cluster.latest(start).state is State.RUNNING
+
+
+def test_a_lost_version_is_rescued_from_the_copy_of_a_retired_one_with_its_files():
+    cluster = Releases(2, RARE, replace(RARE, version="rare:rc"), count=1)
+    cluster.cache("rare:rc", "m0")
+    cluster.submit(commands.RetireVersion("rare:rc"))
+    cluster.keep("rare:1", "lost")
+    cluster.submit(commands.DrainBy(("m0",), Deadline("spot", cluster.now + 60, 60)))
+    cluster.run(10)
+    assert "m1" in cluster.holders("rare:1")

@@ -113,7 +113,9 @@ async def save_new(
     try:
         records = [origin.leave_note(version, cluster), names.registrar.enter(claim.taken)] if member else []
         await together(origin.confirm_hold(version, hold), origin.keep_spare(claim), *records)
-        await api.core.submit(replace(claim.to_save(body.warm), is_new=claim is own), key)
+        save = claim.to_save(body.warm)
+        save = replace(save, is_new=True) if claim is own else replace(save, republished_at=now)
+        await api.core.submit(save, key)
     except WeightlineError as error:
         if error.reason.code in (Code.VERSION_CONFLICT, Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE):
             raise

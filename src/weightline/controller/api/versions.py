@@ -3,6 +3,7 @@
 import asyncio
 import heapq
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from itertools import chain
 from typing import Annotated
 
@@ -19,6 +20,7 @@ from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.saving import finish_save, save_new, take_key, terms_of
 from weightline.controller.api.version_lists import page_of_versions
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
+from weightline.controller.leader.audit import SAVE_WAITS_S
 from weightline.origin.store import name_taken, require_same_terms
 from weightline.policy.sites.places import not_allowed
 from weightline.protocol.messages import VerifyCopies
@@ -142,6 +144,10 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         await api.core.names.announce_again(saved)
     if body.bytes not in (None, total := sum(size for _, size, _ in files)):
         raise WeightlineError(Code.BAD_REQUEST, f"`bytes` is {body.bytes}, but the files add up to {total}")
+    if saved and not (saved.purged or saved.origin_broken or saved.barred):
+        # This publish may be mending a loss that nobody has noticed, and that took the version's hold too.
+        with suppress(TimeoutError):
+            await asyncio.wait_for(api.core.audit.mend_record(saved), SAVE_WAITS_S)
     if saved and (saved.purged or not saved.origin_broken):
         return api.render.version(saved)
     await api.core.audit.settle({sha256 for _, _, sha256 in files})

@@ -84,6 +84,7 @@ class Audit:
         self._marks_due = False
         self._heeded: set[tuple[str, str]] = set()
         """The machines or sites, and the SHA-256s, of the findings that have been looked into."""
+        self._elsewhere: set[tuple[str, str]] = set()
         self._to_read: asyncio.Queue[str] = asyncio.Queue()
         """Versions with one damaged file, whose other files are then read too."""
         self._passes: dict[object, tuple[asyncio.Task[_Findings], bool]] = {}
@@ -180,13 +181,16 @@ class Audit:
             await self._record(version, unfinished.damage, {*unseen, *unfinished.unknown})
             raise
         await self._record(version, damage, unseen)
-        try:
-            if not only:
-                is_site = bool(self._catalog.state.sites)
-                await self._origin.mend_claim(layout.Claim.of(version), self._catalog.cluster, is_site)
-        except WeightlineError as error:
-            log.warning("cannot check or mend the origin's record of %s: %s", name, error)
+        if not only:
+            await self.mend_record(version)
         return damage
+
+    async def mend_record(self, version: Version) -> None:
+        try:
+            is_site = bool(self._catalog.state.sites)
+            await self._origin.mend_claim(layout.Claim.of(version), self._catalog.cluster, is_site)
+        except WeightlineError as error:
+            log.warning("cannot check or mend the origin's record of %s: %s", version.name, error)
 
     def _known_damage(self, version: Version) -> dict[str, Damage]:
         """By SHA-256, whichever version it is on record for."""
@@ -359,7 +363,10 @@ class Audit:
         """Reads what other sites have found wanting, or agents in a fetch or before an eviction."""
         reports = list(self._reports.values())
         findings = {(report.machine, sha256) for report in reports for sha256 in report.lost_files}
-        findings |= self.found_elsewhere()
+        before, self._elsewhere = self._elsewhere, self.found_elsewhere()
+        # The site that withdraws a finding may have mended the file.
+        self._changed_files.update(sha256 for _, sha256 in before - self._elsewhere)
+        findings |= self._elsewhere
         self._heeded &= findings
         unread = await self.look_into({sha256 for _, sha256 in findings - self._heeded})
         self._heeded |= {finding for finding in findings if finding[1] not in unread}

@@ -25,11 +25,12 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
     if saved is None:
         if (team := command.claimant.team) and team not in cache.state.teams and not cache.is_guest:
             cache.write(Team(team))
-        at = command.claimant.at if command.claimant.site else cache.now
+        at = command.claimant.at if command.claimant.site and not command.republished_at else cache.now
         version = Version(manifest.version, manifest, command.gpus, at, command.warm, at, delta=command.delta)
         barred = not may_hold(cache.site, command.terms)
         version = replace(version, terms=command.terms, claimant=command.claimant, barred=barred)
-        version = replace(version, after_restore=command.is_new and bool(unheard_machine(cache.state)))
+        after_restore = command.is_new and bool(unheard_machine(cache.state))
+        version = replace(version, after_restore=after_restore, republished_at=command.republished_at)
         ruling = cache.state.rulings.get(version.name) or Ruling(version.name)
         purged = command.purged or ruling.purged
         cache.write(replace(version, retired=command.retired or ruling.binding or purged, purged=purged))
@@ -133,6 +134,8 @@ def purge(cache: SchedulerCache, command: PurgeVersion) -> None:
     version = cache.version(command.version)
     refuse_to_purge(cache, version.name)
     uncleared = version.uncleared or command.unattended
+    ruling = None if command.everywhere else cache.state.rulings.get(version.name)
+    version = replace(version, purged_by_rule=command.unattended or bool(ruling and ruling.by_rule))
     cache.write(replace(version, purged=True, origin_broken=False, damage=(), uncleared=uncleared))
     _archive(cache, cache.version(version.name))
     if command.everywhere:

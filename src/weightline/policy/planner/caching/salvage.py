@@ -1,10 +1,12 @@
 """Makes a copy again from the files that a machine has left of a version that is lost or stranded."""
 
 from collections.abc import Mapping
+from itertools import islice
 
 from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.masks import Mask, members, prefer, without
+from weightline.records.custody import CUSTODIANS
 from weightline.records.machines import Inventory
 from weightline.records.reasons import Code
 
@@ -60,8 +62,9 @@ class Salvage:
             return False
         in_vain, untried = self._in_vain.setdefault(version, set()), 0
         heard = without(fleet.alive, fleet.silent)
+        sharing = {fleet.hosts[i].name for i in members(self._with_lost_file(version))}
         for name, inventory in self._inventories.items():
-            if version.name in inventory.remains or version.name in inventory.latent:
+            if version.name in inventory.remains or version.name in inventory.latent or name in sharing:
                 host = fleet.host(name)
                 if warmer.stalled.get(version, 0) & host.bit and _lacks_a_lost_file(host, version):
                     warmer.stalled[version] ^= host.bit
@@ -70,6 +73,20 @@ class Salvage:
                     untried |= host.bit & heard
         self.begin(version, untried, now)
         return bool(untried)
+
+    def _with_lost_file(self, version: VersionState) -> Mask:
+        """A few machines that have it in a copy of a retired version, which is not itself rescued."""
+        index, record = self._warmer.index, version.record
+        lost = {each.sha256 for each in record.damage} if record else set()
+        holders = 0
+        for other in index.versions.values() if lost else ():
+            if other.holders and other.record and other.record.retired:
+                files = other.record.manifest.files
+                holders |= other.holders if any(file.sha256 in lost for file in files) else 0
+        return sum(
+            1 << i
+            for i in islice(members(without(holders & index.fleet.alive, index.fleet.silent)), CUSTODIANS)
+        )
 
 
 def _lacks_a_lost_file(host: MachineEntry, version: VersionState) -> bool:

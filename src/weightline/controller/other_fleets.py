@@ -1,0 +1,52 @@
+"""The fleets on the origin of which this cluster is no member, and which versions each has.
+
+A fleet has a version even if none of its present sites has imported it, and so none has left a note.
+"""
+
+from collections.abc import Mapping
+from functools import cache, partial
+
+from weightline.etcd.lasting import Lasting
+from weightline.origin.bucket import Bucket
+from weightline.origin.register import Shelf, shelf_of
+from weightline.policy.sites.membership import news_in, own_site
+from weightline.records.sites import Site
+from weightline.records.versions import Version
+
+
+class OtherFleet:
+    def __init__(self, site: Site, me: Site | None, lists: Mapping[str, Lasting], bucket: Bucket) -> None:
+        """`site` is any site's own record. That site may not have heard of its removal."""
+        known = {site.name: site}
+        known |= {
+            s.name: s for s in news_in(known, (s for each in lists.values() for s in each.sites.values()))
+        }
+        members = {(each.fleet, each.name, each.tenure) for each in known.values() if not each.removed}
+        is_other = len(known) > 1 and not (me and (me.fleet, me.name, me.tenure) in members)
+        self.lists = {
+            cluster: each
+            for cluster, each in (lists.items() if is_other else ())
+            if (own := own_site(each.sites)) and (own.fleet, own.name, own.tenure) in members
+        }
+        """By cluster: those of its members."""
+        removed = (each for each in known.values() if each.removed)
+        self.is_former = bool(me and any(s.name == me.name or s.authority == me.authority for s in removed))
+        """This cluster was removed from it."""
+        self._was_last = site is me
+        self._shelves = cache(partial(Shelf, bucket, site.fleet))
+
+    async def has(self, version: Version) -> bool:
+        rulings = filter(None, (each.rulings.get(version.name) for each in self.lists.values()))
+        if any(ruling.purged for ruling in rulings) or all(
+            version.name in e.purged for e in self.lists.values()
+        ):
+            return False
+        if self._was_last and version.claimant.site:
+            return True
+        contents = await self._shelves(shelf_of(version.name)).contents_of(version.name)
+        return self.is_former if contents is None else bool(contents)
+
+
+def other_fleets(me: Site | None, lists: Mapping[str, Lasting], bucket: Bucket) -> list[OtherFleet]:
+    sites = {site.fleet: site for site in (*(own_site(each.sites) for each in lists.values()), me) if site}
+    return [fleet for site in sites.values() if (fleet := OtherFleet(site, me, lists, bucket)).lists]

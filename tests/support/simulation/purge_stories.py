@@ -1,0 +1,115 @@
+"""Stories of clusters that purge, on an origin that they share, before and after they are sites."""
+
+import asyncio
+
+from tests.support.simulation.fleet_stories import STORIES, Story
+from tests.support.simulation.fleet_stories import tell as tell_any
+from tests.support.simulation.fleets import SimulatedSite
+from tests.support.simulation.names import SharedNames
+from weightline.controller.api import retention, versions
+from weightline.origin import layout
+from weightline.records import commands
+from weightline.records.retention import RetentionBody
+from weightline.records.views import VersionBody
+
+QUIET_S = 12.0
+
+
+def tell(name: str) -> None:
+    STORIES.update(PURGES)
+    tell_any(name)
+
+
+async def _cluster(world: SharedNames, name: str) -> SimulatedSite:
+    await (site := SimulatedSite(name, world.fleet)).open()
+    return site
+
+
+async def _found(world: SharedNames, site: SimulatedSite) -> SimulatedSite:
+    blank = site.leader.core.sites.home.blank_record()
+    await site.confirm(commands.DescribeSite(blank, site.name, "", None, False))
+    world.fleet.sites[site.name] = site
+    return site
+
+
+async def _join(world: SharedNames, site: SimulatedSite, inviter: str) -> None:
+    await world.fleet.join(site, await world.fleet.invite(inviter, site.name))
+    await asyncio.sleep(QUIET_S)
+
+
+async def _save(world: SharedNames, site: SimulatedSite, name: str) -> None:
+    body = VersionBody((world._upload("w", name.encode()),), warm=0)
+    await site.insist(lambda core: versions.save_version(site.api_of(core), name, body, None))
+
+
+async def _purge(site: SimulatedSite, name: str) -> None:
+    for call in (versions.retire_version, versions.purge_version):
+        await site.insist(lambda core, call=call: call(site.api_of(core), name, versions.ForceQuery(), None))
+
+
+async def _retain(site: SimulatedSite, last: int) -> None:
+    await site.insist(lambda core: retention.set_retention(site.api_of(core), "m", RetentionBody(last), None))
+    await asyncio.sleep(QUIET_S)
+
+
+def _is_deleted(world: SharedNames, name: str) -> bool:
+    return layout.purged_key(name) in world.store.objects
+
+
+async def a_rule_does_not_spread_what_its_site_purged_before_it_joined(world: SharedNames) -> None:
+    a, b = await _found(world, await _cluster(world, "a")), await _cluster(world, "b")
+    for site in (a, b):
+        await _save(world, site, "m:1")
+    await _purge(b, "m:1")
+    await _join(world, b, "a")
+    await _retain(b, 100)
+    assert not (a.state.versions["m:1"].retired or _is_deleted(world, "m:1"))
+
+
+async def a_fleet_keeps_what_its_removed_founder_saved_before_it_had_a_name(world: SharedNames) -> None:
+    a, b = await _cluster(world, "a"), await _cluster(world, "b")
+    await _save(world, a, "m:1")
+    await _found(world, a)
+    await _join(world, b, "a")
+    await world.fleet.remove("a", by="b")
+    await asyncio.sleep(QUIET_S)
+    await _save(world, a, "own:1")
+    for name in ("m:1", "own:1"):
+        await _purge(a, name)
+    assert _is_deleted(world, "own:1") and not _is_deleted(world, "m:1")
+    await _join(world, a, "b")
+    assert "m:1" not in b.state.rulings
+
+
+async def a_fleet_keeps_what_a_site_purges_after_it_has_moved_to_another(world: SharedNames) -> None:
+    a, b, c = [await _cluster(world, name) for name in "abc"]
+    for founder in (a, c):
+        await _found(world, founder)
+    await _join(world, b, "a")
+    await _save(world, b, "m:1")
+    await world.fleet.remove("b", by="a")
+    await asyncio.sleep(QUIET_S)
+    await _join(world, b, "c")
+    await _save(world, b, "later:1")
+    for name in ("m:1", "later:1"):
+        await _purge(b, name)
+    assert _is_deleted(world, "later:1") and not _is_deleted(world, "m:1")
+
+
+async def a_tag_is_as_new_as_its_publish_even_if_a_neighbour_saved_it_earlier(world: SharedNames) -> None:
+    staging, live = await _cluster(world, "a"), await _cluster(world, "b")
+    for site, name in ((staging, "m:a"), (staging, "m:b"), (live, "m:b"), (live, "m:a")):
+        await _save(world, site, name)
+    await _retain(live, 1)
+    assert [name for name, version in live.state.versions.items() if version.purged] == ["m:b"]
+
+
+PURGES: dict[str, Story] = {
+    story.__name__: story
+    for story in (
+        a_rule_does_not_spread_what_its_site_purged_before_it_joined,
+        a_fleet_keeps_what_its_removed_founder_saved_before_it_had_a_name,
+        a_fleet_keeps_what_a_site_purges_after_it_has_moved_to_another,
+        a_tag_is_as_new_as_its_publish_even_if_a_neighbour_saved_it_earlier,
+    )
+}
