@@ -198,7 +198,9 @@ class Filling:
     def _require_runnable(self) -> None:
         """Fails a copy with a program in a tmpfs that lets none run, so that it goes to the disk instead."""
         folder = self._disk.path(self.order.folder)
-        if os.statvfs(folder).f_flag & ~os.statvfs(self._disk.root).f_flag & os.ST_NOEXEC:
+        with self._disk.delays.timing():
+            is_barred = os.path.islink(folder) and _is_noexec(folder) and not _is_noexec(self._disk.root)
+        if is_barred:
             for path in (f"{folder}/{file.path}" for file in self.order.files):
                 if os.lstat(path).st_mode & stat.S_IXUSR:
                     raise OSError(errno.EACCES, "it is a program, and `memory_dir` is mounted noexec", path)
@@ -267,6 +269,10 @@ def is_behind(unwritten_bytes: int, measured_bytes_per_s: float, known_bytes_per
     if known_bytes_per_s:
         least_bytes = min(least_bytes, max(LEAST_BACKLOG_BYTES, round(least_s * known_bytes_per_s)))
     return unwritten_bytes >= max(least_bytes, least_s * measured_bytes_per_s)
+
+
+def _is_noexec(path: str | Path) -> bool:
+    return bool(os.statvfs(path).f_flag & os.ST_NOEXEC)
 
 
 def _let_go(leases: list[Lease]) -> None:
