@@ -17,6 +17,7 @@ from weightline.etcd.lasting import Lasting
 from weightline.etcd.reconciling import Keys, Restoration
 from weightline.etcd.supervisor import absence
 from weightline.etcd.supervisor.roster import peer_url
+from weightline.records.levels import SITES_LEVEL
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.replicas import SEEMS_CUT_OFF
 
@@ -25,7 +26,7 @@ _OPENING_S = 600.0
 _NOT_SAVED = (codec.HEADER_KEY, codec.DELETIONS_KEY, codec.CENSUS_KEY)
 
 
-async def back_up(catalog: Catalog) -> AsyncIterator[bytes]:
+async def back_up(catalog: Catalog, for_old_client: bool = False) -> AsyncIterator[bytes]:
     """The whole catalog at one revision, no older than the call. Writes go on meanwhile."""
     etcd = catalog.connection()
     revision = await staging.finish(etcd)
@@ -39,7 +40,7 @@ async def back_up(catalog: Catalog) -> AsyncIterator[bytes]:
         header.serials,
         header.predecessors,
     )
-    return write_backup(info, _pages(etcd, info.revision))
+    return write_backup(info, _pages(etcd, info.revision), for_old_client and info.format > SITES_LEVEL)
 
 
 async def _pages(etcd: Etcd, revision: int) -> AsyncIterator[Pairs]:

@@ -58,10 +58,10 @@ class CatalogClient(Client):
 
     def back_up(self, path: Path) -> BackupInfo:
         """The file appears only once it is whole, checked and on disk. A link is followed, and stays."""
-        path = backup_target(path)
+        path, headers = backup_target(path), self._headers | {views.ANY_FORMAT_HEADER: "true"}
         with NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as draft:
             answer = self._controllers.ask(
-                Call("GET", at_site("/v1/catalog/backup", self.site), None, self._headers, 30.0, True)
+                Call("GET", at_site("/v1/catalog/backup", self.site), None, headers, 30.0, True)
             )
             try:
                 shutil.copyfileobj(answer.response, draft)
@@ -73,7 +73,7 @@ class CatalogClient(Client):
                 answer.connection.close()
             draft.flush()
             os.fsync(draft.fileno())
-            info = check_backup(Path(draft.name))
+            info = check_backup(Path(draft.name), any_format=True)
             backup_target(path)
             os.link(draft.name, finished := f"{draft.name}.whole")
             os.replace(finished, path)

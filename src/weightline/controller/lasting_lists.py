@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Collection
 from functools import reduce
-from typing import TypeVar
 
 from weightline.common import checked_json
 from weightline.etcd import lasting
@@ -15,10 +14,7 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
 from weightline.sites import Call, Sites
 from weightline.sites.calls import MAX_BODY_BYTES
-from weightline.sites.peers import nearest_trusted, shares_names
-
-Q = TypeVar("Q")
-R = TypeVar("R")
+from weightline.sites.peers import ask_any
 
 _LISTINGS = 10
 _COPIES = 2
@@ -60,26 +56,15 @@ class LastingLists:
 
     async def read_as_guest(self, cluster: str) -> Lasting:
         try:
-            return await self._ask_any(RECALL, cluster) or Lasting()
+            return await ask_any(self._sites, RECALL, cluster) or Lasting()
         except WeightlineError as error:
             if error.reason.cause != "upgrade_unfinished":
-                raise
+                message = f"no trusted site has said what this guest had revoked: {error}"
+                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
             return Lasting()  # All the trusted sites run 0.7.0, so none has kept anything.
 
     async def write_as_guest(self, facts: Lasting) -> None:
-        await self._ask_any(KEEP, facts)
-
-    async def _ask_any(self, call: Call[Q, R], message: Q) -> R | None:
-        """None if this guest is in no fleet, and so has only its own disks."""
-        failures = []
-        for peer in nearest_trusted(self._sites) if shares_names(self._sites) else ():
-            try:
-                return await self._sites.ask(peer, call, message)
-            except WeightlineError as error:
-                failures.append(error)
-        if failures:
-            raise min(failures, key=lambda error: error.reason.cause == "upgrade_unfinished")
-        return None
+        await ask_any(self._sites, KEEP, facts)
 
     async def _keep_for(self, guest: Site, facts: Lasting) -> bool:
         await self._write(_folder_of(guest), facts, MAX_BODY_BYTES)

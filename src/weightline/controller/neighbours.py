@@ -40,10 +40,21 @@ async def _tell(core: "Core", told: set[str]) -> None:
     heirs = facts[TAKEN_OVER].get(cluster, set()) - facts[OUTLIVED].get(cluster, set())
     for heir in sorted(heirs):
         await bucket.put(key_of(cluster, OUTLIVED, heir), b"")
-    takeovers = {key_of(lost, TAKEN_OVER, cluster) for lost in catalog.predecessors if lost} - told
+    if takeovers := {key_of(lost, TAKEN_OVER, cluster) for lost in catalog.predecessors if lost} - told:
+        told |= {
+            key_of(lost, TAKEN_OVER, cluster) for lost in await neighbours.inherited_by(bucket, [cluster])
+        }
+        takeovers -= told
     if (takeovers or not core.recovery.facts.has_noted_all) and not catalog.recovering:
-        old = [each.name for each in catalog.state.versions.values() if not (each.claimant.at or each.purged)]
-        await in_parallel(lambda name: core.origin.leave_note(name, cluster), old)
+        unnoted = [
+            each.name
+            for each in catalog.state.versions.values()
+            if not each.purged and (not each.claimant.at or (takeovers and each.claimant.cluster != cluster))
+        ]
+        await in_parallel(lambda name: core.origin.leave_note(name, cluster), unnoted)
+        if takeovers:
+            # From these marks on, a restore has only this cluster's own notes and lists to go by.
+            await core.recovery.secure()
         for key in sorted(takeovers):
             await bucket.put(key, b"")
         told |= takeovers

@@ -2,9 +2,10 @@
 
 import asyncio
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import reduce
+from itertools import filterfalse
 from time import monotonic
 
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from weightline.controller.submitter import Submitter
 from weightline.etcd import lasting
 from weightline.etcd.lasting import Finding, Kept, Lasting, Serial, Setting
 from weightline.etcd.restored_deployments import late_recalls
+from weightline.origin import neighbours
 from weightline.origin.bucket import Gone
 from weightline.origin.listing import leave_witness
 from weightline.origin.store import Origin, Saved
@@ -36,6 +38,7 @@ from weightline.records.sites import NO_ORIGIN, Site
 from weightline.records.versions import Version
 from weightline.sites import Sites
 from weightline.sites.peers import shares_names
+from weightline.sites.reminders import Reminders
 
 RETRY_S = 0.5
 _ORIGIN_RETRY_S = 5.0
@@ -44,6 +47,7 @@ _MERGED_AT_ONCE = 100
 _SAVE_EVERY_S = 0.2
 _CHECK_EVERY_S = 5.0
 _GUEST_RESENDS_S = 30.0
+_DRILL_LOOKS_S = 10.0
 _SECURE_S = 4.0
 _TRY_S = 2.0
 _SECURE_TRIES = 3
@@ -69,6 +73,7 @@ class Recovery:
         self._submitter = submitter
         self._sites = sites
         self._lists = LastingLists(origin.bucket, sites)
+        self._reminders = Reminders(sites, origin.bucket)
         self.lists_at_origin = self._lists.read
         self._lasting = Lasting()
         self._unsaved: list[Lasting] = []
@@ -94,6 +99,8 @@ class Recovery:
             self._recover_while_leading(),
             self._repeat_own_facts(),
             self._recall_as_guest(),
+            self._follow_revocations_in_drill(),
+            self._reminders.run(),
             self._mend_list_at_origin(),
         )
 
@@ -172,7 +179,7 @@ class Recovery:
             "this is in force, but a restore could undo it until the origin has a record of it "
             f"({self._upload_problem or 'it has not answered yet'}); retry to learn when it has"
         )
-        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "not_yet_lasting")
+        raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "not_yet_lasting")
 
     async def try_to_secure(self) -> None:
         """As `secure`, for what a restore should repeat but is not promised to. It never raises."""
@@ -212,20 +219,23 @@ class Recovery:
             await catalog.barrier()
             generation = catalog.generation
             self._origin.damaged_claims.clear()
-            facts, beyond = self.facts, list[Saved]()
+            facts, beyond, inherited = self.facts, list[Saved](), set[str]()
             if self._is_guest:
-                facts = facts.merged(await self._kept_for_guest() or Lasting())
+                facts = facts.merged(await self._lists.read_as_guest(catalog.cluster))
             else:
                 await leave_witness(self._origin.bucket)
-                facts = await self._whole_facts()
+                if catalog.predecessors or facts.predecessors:
+                    heirs = {catalog.cluster, *catalog.predecessors, *facts.predecessors}
+                    inherited = await neighbours.inherited_by(self._origin.bucket, heirs)
+                facts = await self._whole_facts(inherited)
                 await self._repeat(self._lost(Lasting(sites=facts.sites)))
                 beyond = await self._origin.saved_beyond(set(catalog.state.versions))
             if shares_names(self._sites):
                 # Whoever names one of the others finishes its vote.
                 beyond = [each for each in beyond if each.is_settled]
-            own = savers_of(facts)
-            await self._save([each for each in beyond if each.clusters & own], facts)
-            foreign = [each for each in beyond if not each.clusters & own]
+            is_own = self._judge_of_claims(facts, inherited)
+            await self._save([*filter(is_own, beyond)], facts)
+            foreign = [*filterfalse(is_own, beyond)]
             if of_all:
                 await self._adopt(foreign)
             await self._repeat(self._lost(facts))
@@ -240,16 +250,29 @@ class Recovery:
         self._problem = ""
         return [each.claim.manifest.version for each in foreign if not (of_all or each.purged)]
 
-    async def _whole_facts(self) -> Lasting:
-        """This cluster's, and what its predecessors knew of versions. No other cluster's list is read.
+    def _judge_of_claims(self, facts: Lasting, inherited: set[str]) -> Callable[[Saved], bool]:
+        """Says which versions to save again. A drill cannot ask other sites, so it saves theirs too."""
+        savers = savers_of(facts)
+        sites = self._catalog.state.sites.items() if self.is_drill else ()
+        fellows = {name for name, site in sites if not site.own}
+
+        def is_own(saved: Saved) -> bool:
+            was_had = saved.claim.manifest.version in facts.retired
+            is_the_fleets = saved.is_settled and saved.claim.site in fellows
+            return is_the_fleets or not saved.clusters.isdisjoint(savers if was_had else savers - inherited)
+
+        return is_own
+
+    async def _whole_facts(self, inherited: set[str]) -> Lasting:
+        """This cluster's, and those of the predecessors that are not yet `inherited`.
 
         A predecessor may have come back to life, so it has no say in the versions that the catalog has.
         """
         cluster = self._catalog.cluster
         facts = self.facts.merged(Lasting(cluster, predecessors=self._catalog.predecessors))
         facts = reduce(Lasting.merged, (await self.lists_at_origin([cluster])).values(), facts)
-        if facts.predecessors:
-            for each in (await self.lists_at_origin(facts.predecessors)).values():
+        if unread := facts.predecessors - inherited:
+            for each in (await self.lists_at_origin(unread)).values():
                 saved = self._catalog.state.versions
                 retired, purged = each.retired.difference(saved), each.purged.difference(saved)
                 theirs = replace(each.without_keys(), revoked=frozenset(), retired=retired, purged=purged)
@@ -292,14 +315,24 @@ class Recovery:
                         await asyncio.sleep(_REFUSED_RETRY_S)
 
     async def _recall_as_guest(self) -> None:
-        """A guest's restore does not wait for other sites, and a new controller has no list of its own."""
+        """A new controller has no list of its own, and a restored guest may learn only later of its fleet."""
         catalog, done = self._catalog, None
         while True:
             await asyncio.sleep(RETRY_S)
-            is_due = (generation := catalog.generation) != done and catalog.loaded and self._is_guest
-            if is_due and (facts := await self._kept_for_guest()) is not None:
-                self.remember(facts)
-                done = generation
+            occasion = catalog.generation, shares_names(self._sites)
+            if occasion != done and catalog.loaded and self._is_guest:
+                with suppress(WeightlineError):
+                    self.remember(await self._lists.read_as_guest(catalog.cluster))
+                    done = occasion
+
+    async def _follow_revocations_in_drill(self) -> None:
+        """A drill reads production's weights, so a token that is revoked there must end here too."""
+        while True:
+            await asyncio.sleep(_DRILL_LOOKS_S)
+            with suppress(WeightlineError):
+                lists = await self.lists_at_origin(self._catalog.predecessors) if self.is_drill else {}
+                for each in lists.values():
+                    self.remember(Lasting(revoked_tokens=each.revoked_tokens))
 
     async def _mend_list_at_origin(self) -> None:
         while True:
@@ -307,11 +340,6 @@ class Recovery:
             with suppress(WeightlineError, Gone):
                 if self._sites.home.leads and (self._is_guest or not await self._lists.is_as_written()):
                     self._uploading.request()
-
-    async def _kept_for_guest(self) -> Lasting | None:
-        with suppress(WeightlineError):
-            return await self._lists.read_as_guest(self._catalog.cluster)
-        return None
 
     def _lost(self, facts: Lasting) -> Iterator[commands.Command]:
         catalog = self._catalog
@@ -366,6 +394,7 @@ class Recovery:
             if self._is_guest:
                 await self._catalog.barrier()
                 await self._lists.write_as_guest(facts)
+                await self._reminders.leave_receipt()
             else:
                 await self._lists.write(self._config.name, facts)
         except WeightlineError as error:

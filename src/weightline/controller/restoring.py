@@ -13,6 +13,7 @@ from weightline.controller.recovery import savers_of
 from weightline.etcd.backup import check_backup, records_in
 from weightline.etcd.lasting import Lasting
 from weightline.etcd.reconciling import Keys
+from weightline.origin import neighbours
 from weightline.records.machines import Enrolment
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
@@ -36,6 +37,14 @@ async def plan_restore(
             None if drill or take_over else [facts.cluster, info.cluster]
         )
         facts = facts.merged(lists.get(facts.cluster, Lasting()))
+        if drill or take_over:
+            for lost in (
+                await neighbours.inherited_by(
+                    core.origin.bucket, lists.keys() & {facts.cluster, info.cluster}
+                )
+                & lists.keys()
+            ):
+                lists[lost] = _without_decisions(lists[lost])
         if not manifests:
             claimed = await core.origin.saved_beyond(())
             manifests = {each.claim.manifest.version: each.claim.manifest for each in claimed}
@@ -66,6 +75,17 @@ async def plan_restore(
     facts = replace(facts, cluster=cluster, claimants=facts.claimants | interim)
     facts = facts.merged(lists.get(cluster, Lasting()))
     return versions, facts.merged(Lasting(predecessors=info.predecessors)), None
+
+
+def _without_decisions(facts: Lasting) -> Lasting:
+    """For a cluster whose heir has those that count."""
+    return Lasting(
+        facts.cluster,
+        revoked=facts.revoked,
+        enrolled=facts.enrolled,
+        serials=facts.serials,
+        predecessors=facts.predecessors,
+    )
 
 
 def _read(backup: Path, saved: Mapping[str, Manifest]) -> tuple[frozenset[str], frozenset[tuple[str, str]]]:

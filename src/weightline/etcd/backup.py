@@ -1,6 +1,9 @@
 """A backup file: a title line, frames of MessagePack with their lengths, an empty frame, and a BLAKE3 hash.
 
 The first frame is a `BackupInfo`. The others are lists of keys and values, as the catalog stores them.
+
+Clients up to 0.7.0 discard a download whose first frame has a format that they do not know. For them a cover
+comes before the true one. Controllers of their releases fail on the second frame, and so restore nothing.
 """
 
 import os
@@ -12,10 +15,12 @@ from typing import TypeVar
 
 from blake3 import blake3
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from weightline.etcd import codec
 from weightline.records.base import Data
 from weightline.records.catalog import Record
+from weightline.records.levels import LEAST_LEVEL
 from weightline.records.reasons import Code, WeightlineError
 
 R = TypeVar("R", bound=Record)
@@ -35,10 +40,14 @@ class BackupInfo(Data):
     serials: dict[str, str] = {}
     """Of the controllers' etcd certificates, so that one which never returns can still be revoked."""
     predecessors: frozenset[str] = frozenset()
+    is_cover: bool = False
 
 
-async def write_backup(info: BackupInfo, pages: AsyncIterable[Pairs]) -> AsyncIterator[bytes]:
-    opening = _TITLE + _frame(msgpack.encode(info))
+async def write_backup(
+    info: BackupInfo, pages: AsyncIterable[Pairs], covered: bool = False
+) -> AsyncIterator[bytes]:
+    cover = [replace(info, format=LEAST_LEVEL, is_cover=True)] if covered else []
+    opening = _TITLE + b"".join(_frame(msgpack.encode(each)) for each in (*cover, info))
     hasher = blake3(opening)
     yield opening
     async for pairs in pages:
@@ -68,7 +77,8 @@ def _check_is_file(path: Path) -> None:
         raise WeightlineError(Code.BAD_REQUEST, f"{path} is a folder, a pipe or a device; name a plain file")
 
 
-def check_backup(path: Path) -> BackupInfo:
+def check_backup(path: Path, any_format: bool = False) -> BackupInfo:
+    """`any_format` is for whoever only keeps the file, or passes it on."""
     _check_is_file(path)
     with open(path, "rb") as file:
         if file.read(len(_TITLE)) != _TITLE:
@@ -80,15 +90,16 @@ def check_backup(path: Path) -> BackupInfo:
             left -= len(block)
         if file.read() != hasher.digest():
             raise WeightlineError(Code.BAD_REQUEST, "the backup is cut short or damaged; use another")
-    first = next(_frames(path))
-    codec.check_format("the backup", first, Code.BAD_REQUEST)
+    first = _take_info(_frames(path))
+    if not any_format:
+        codec.check_format("the backup", first, Code.BAD_REQUEST)
     return msgpack.decode(first, type=BackupInfo)
 
 
 def read_backup(path: Path) -> Iterator[Pairs]:
     """The file must have passed `check_backup`."""
     frames = _frames(path)
-    next(frames)
+    _take_info(frames)
     return (msgpack.decode(frame, type=Pairs) for frame in frames)
 
 
@@ -97,6 +108,11 @@ def records_in(path: Path, kind: type[R]) -> Iterator[R]:
     prefix = codec.key_of(kind, "")
     pairs = (pair for pairs in read_backup(path) for pair in pairs)
     return (codec.decode(kind, key, value) for key, value in pairs if key.startswith(prefix))
+
+
+def _take_info(frames: Iterator[bytes]) -> bytes:
+    first = next(frames)
+    return next(frames) if msgpack.decode(first).get("is_cover") else first
 
 
 def _frame(body: bytes) -> bytes:

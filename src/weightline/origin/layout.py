@@ -13,6 +13,7 @@
     controllers/ID/...  that cluster's list of controllers, once it has changed or a restore has been made
     fleets/ID/...       the site that owns each name in that fleet, and a trace of each invitation
     fleets/ID/guests/   each guest's lists of what a restore must not undo
+    fleets/ID/receipts/ each guest's list of trusted sites, as it has signed it
     fleets/ID/names/    the register of that fleet's versions, which shows that a name is free
     hints/HASH          shortcuts for publishers; losing one costs only time
     witness             an empty object that sorts last, and so shows that a listing is whole

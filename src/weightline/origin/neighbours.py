@@ -4,6 +4,7 @@ Each fact is an empty object in the folder of the cluster that it is about, and 
 """
 
 from collections import defaultdict
+from collections.abc import Collection
 
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket
@@ -28,6 +29,11 @@ async def read(bucket: Bucket, cluster: str = "") -> defaultdict[str, dict[str, 
         fact, _, heir = name.partition(".")
         facts[fact].setdefault(about, set()).add(heir)
     return facts
+
+
+async def inherited_by(bucket: Bucket, heirs: Collection[str]) -> set[str]:
+    """The clusters of which one of these has all that it was to inherit. What they did later is their own."""
+    return {lost for lost, by in (await read(bucket))[TAKEN_OVER].items() if not by.isdisjoint(heirs)}
 
 
 async def may_lack_notes(origin: Origin, version: str) -> bool:

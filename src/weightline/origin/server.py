@@ -29,6 +29,7 @@ from weightline.origin.multipart import MultipartUploads
 from weightline.origin.passes import PassRights, holder_in, is_of_a_pass, suspension_key
 from weightline.origin.vetting import is_true
 from weightline.records.reasons import WeightlineError
+from weightline.records.teams import TOKEN_UNKNOWN_AT_ORIGIN
 
 FAR_DELAY_S = (0.03, 0.1)
 FAR_SLOW_SHARE = 0.01
@@ -98,7 +99,7 @@ class StandIn:
             if not of_metrics and self._pass_rights.allow(holder, request.command, key, exists):
                 return holder
         elif role is None and not self._is_read_token(token):
-            raise Refusal(HTTPStatus.UNAUTHORIZED, "the token is not valid at the origin")
+            raise Refusal(HTTPStatus.UNAUTHORIZED, TOKEN_UNKNOWN_AT_ORIGIN)
         raise _forbidden()
 
     def _is_read_token(self, token: str) -> bool:

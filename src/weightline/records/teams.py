@@ -14,6 +14,7 @@ from weightline.records.starts import Start, StartSpec
 from weightline.records.views import Body, Count, ItsSite, Name, View
 
 Role = Literal["metrics", "read", "publish", "start", "gate", "admin"]
+TOKEN_UNKNOWN_AT_ORIGIN = "the token is not valid at the origin"
 TOKEN_PREFIX = "wl_"
 EVERY_TOKEN = "*"
 """Stands for all principals in a revocation. No token can have this name."""

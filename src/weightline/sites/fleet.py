@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
+from weightline.net.channel import Channel
 from weightline.policy.sites.membership import are_linked, own_site
 from weightline.policy.state import Transition
 from weightline.records.sites import Invitation, Site
@@ -19,6 +20,7 @@ from weightline.sites.messages import (
     Members,
     Question,
     Reach,
+    Reminder,
     Reply,
     Roll,
     Summary,
@@ -40,6 +42,9 @@ class Sites:
         self.joining = joining
         self.links = links = Links(home)
         self.summaries = summaries = Summaries(home, links)
+        self.strangers: dict[str, str] = {}
+        """The authority of each caller that is let in with no record in the catalog."""
+        self.on_reminder: Callable[[Reminder], None] = lambda _: None
         self._calls = Calls(home, links)
         self._roster = Roster(home, links)
         self._holdings = Holdings(home.catalog.state, summaries)
@@ -55,7 +60,8 @@ class Sites:
         self.summary = summaries.summary
         self.holds = self._holdings.holds
 
-        links.on_stranger = joining.answer
+        joining.is_reachable = self.is_reachable
+        links.on_stranger = self._from_stranger
         links.on_open = self._linked
         links.on_message = self._from_site
 
@@ -88,6 +94,15 @@ class Sites:
         """At the leader, the listener is told of each new link: after a cut, a join or a change of leader."""
         self._on_linked.append(listener)
 
+    def admit_strangers(self, strangers: dict[str, str]) -> None:
+        """They may call, as may the sites on record and those that are invited."""
+        home, state, self.strangers = self.home, self.home.catalog.state, strangers
+        callers: list[Site | Invitation] = [site for site in state.sites.values() if not site.own]
+        callers += state.invitations.values()
+        home.trust.admit(
+            {} if home.is_drill() else strangers | {each.name: each.authority for each in callers}
+        )
+
     def notices(self) -> list[str]:
         if self.me and self.me.removed:
             return [
@@ -97,7 +112,13 @@ class Sites:
         if not away or self.home.is_drill():
             return []
         more = f" and {len(away) - _MOST_NAMED} more" if away[_MOST_NAMED:] else ""
-        return [f"these sites cannot be reached: {', '.join(away[:_MOST_NAMED])}{more}"]
+        notices = [f"these sites cannot be reached: {', '.join(away[:_MOST_NAMED])}{more}"]
+        if self.me and not self.me.controllers and len(away) == len(self.others()):
+            notices.append(
+                "this site only dials out, so if the others have new addresses or authorities, have one of "
+                f"them invite {self.me.name} again, and run `weightline site join` with that"
+            )
+        return notices
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -170,9 +191,7 @@ class Sites:
         home, state = self.home, self.home.catalog.state
         home.me = own_site(state.sites)
         self._named.set()
-        callers: list[Site | Invitation] = [site for site in state.sites.values() if not site.own]
-        callers += state.invitations.values()
-        home.trust.admit({} if home.is_drill() else {each.name: each.authority for each in callers})
+        self.admit_strangers(self.strangers)
         self._roster.sites_changed([new for _, new in changed if type(new) is Site])
         for old, new in changed:
             if isinstance(site := new or old, Site):
@@ -182,6 +201,13 @@ class Sites:
                     self._summarise_anew()
                 if new is None or is_replaced or site.removed:
                     self.summaries.forget(site.name)
+
+    def _from_stranger(self, channel: Channel[BetweenSites], message: BetweenSites) -> None:
+        if isinstance(message, Reminder):
+            self.on_reminder(message)
+            channel.close()
+        else:
+            self.joining.answer(channel, message)
 
     def _linked(self, link: Link) -> None:
         self.summaries.linked(link)

@@ -36,7 +36,7 @@ ORIGIN_TIMEOUT_S = 10.0
 CATALOG_TIMEOUT_S = 5.0
 PAUSES_S = (0.0, 0.3, 1.0)
 """Before each round of calls. A new invitation takes a moment to reach all of the inviter's controllers."""
-_PASSING = ("site_unreachable", "invitation_unknown")
+_PASSING = ("site_unreachable", "invitation_unknown", "not_yet_lasting")
 """The causes for which another of its controllers may answer otherwise."""
 
 log = logging.getLogger(__name__)
@@ -49,6 +49,7 @@ class Joining:
         self._secure = secure
         self._answering: set[asyncio.Task[None]] = set()
         self._joining = asyncio.Lock()
+        self.is_reachable: Callable[[str], bool]
         self.require_unadmitted: Callable[[str], Awaitable[None]]
         self.declare_retirements: Callable[[bool], Awaitable[None]]
         self.begin_register: Callable[[], Awaitable[None]]
@@ -57,7 +58,12 @@ class Joining:
         home = self._home
         me = check_trusted(home.me, "invite a site")
         name, region = terms.name or "", terms.region or ""
-        membership.check_free(home.known, Site(name, region))
+        member = home.known.get(name)
+        if member and member.guest == terms.guest and not (member.removed or self.is_reachable(name)):
+            # Only that very cluster can take the invitation up, and it learns from it where the fleet is.
+            region = member.region
+        else:
+            membership.check_free(home.known, Site(name, region))
         if not me.controllers:
             message = (
                 f"{me.name} only dials out, so nobody could answer its invitation; invite from another site"

@@ -32,6 +32,12 @@ class Join(Data, tag="join"):
     site: Site
 
 
+class Reminder(Data, tag="reminder"):
+    """The only message of a caller that brings a guest a list of sites which the guest has signed."""
+
+    receipt: bytes
+
+
 class Verdict(Data, tag="verdict"):
     sites: tuple[Site, ...] = ()
     refusal: Reason | None = None
@@ -106,6 +112,7 @@ class Following(Data, tag="site-following"):
 
 BetweenSites = (
     Join
+    | Reminder
     | Verdict
     | Carry
     | Carried

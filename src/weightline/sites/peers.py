@@ -24,6 +24,19 @@ def nearest_trusted(sites: Sites) -> list[str]:
     return sorted(trips, key=lambda name: (trips[name] is None, trips[name] or 0.0, name))
 
 
+async def ask_any(sites: Sites, call: Call[Q, R], message: Q) -> R | None:
+    """The answer of the nearest trusted site that gives one. None if this cluster is in no fleet."""
+    failures = []
+    for peer in nearest_trusted(sites) if shares_names(sites) else ():
+        try:
+            return await sites.ask(peer, call, message)
+        except WeightlineError as error:
+            failures.append(error)
+    if failures:
+        raise min(failures, key=lambda error: error.reason.cause == "upgrade_unfinished")
+    return None
+
+
 async def ask_each(
     sites: Sites, names: Iterable[str], call: Call[Q, R], message: Q, timeout_s: float
 ) -> tuple[dict[str, R], dict[str, WeightlineError]]:

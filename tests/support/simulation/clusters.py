@@ -259,7 +259,10 @@ class Cluster:
             try:
                 return await self.on_one(call)
             except WeightlineError as error:
-                if error.reason.code is not Code.CATALOG_UNAVAILABLE:
+                if (
+                    error.reason.code is not Code.CATALOG_UNAVAILABLE
+                    and error.reason.cause != "not_yet_lasting"
+                ):
                     raise
             await asyncio.sleep(0.2)
         raise AssertionError("the catalog stays closed")

@@ -141,6 +141,106 @@ async def a_guests_restore_repeats_what_it_has_forgotten(world: SharedNames) -> 
 
 
 @story
+async def a_restored_guest_takes_no_named_token_until_a_trusted_site_answers(world: SharedNames) -> None:
+    _, guest = await _sites(world, "ag")
+    await guest.call(lambda api: tokens.make_token(api, TokenBody("ci", "admin", sha256=hash_of("ci")), None))
+    backup = await guest.back_up()
+    await guest.insist(lambda core: tokens.revoke_token(guest.api_of(core), "ci", None))
+    world.fleet.cut("a")
+    guest.lose_disks(guest.controllers)
+    await asyncio.sleep(1)
+    await guest.restore(backup)
+    assert await _cause_of(guest.call(lambda api: api.principals.look_up("ci"))) == "recovering_tokens"
+    world.fleet.heal()
+    await asyncio.sleep(30)
+    assert not await guest.call(lambda api: api.principals.look_up("ci"))
+
+
+@story
+async def a_guest_that_is_restored_from_before_its_join_is_reminded_of_it(world: SharedNames) -> None:
+    await _sites(world, "a")
+    await (guest := SimulatedSite("g", world.fleet)).open()
+    await guest.submit(commands.EnrolMachine("m0", "key"))
+    backup = await guest.back_up()
+    await world.fleet.join(guest, await world.fleet.invite("a", "g", guest=True))
+    await guest.confirm(commands.ForgetMachines(("m0",)))
+    await _lose_everything(guest, backup)
+    await asyncio.sleep(20)
+    assert world.fleet.is_linked("g", "a") and guest.state.enrolments["m0"].revoked == ("key",)
+
+
+@story
+async def a_site_that_is_out_of_reach_can_be_invited_again_but_no_other_in_its_name(
+    world: SharedNames,
+) -> None:
+    _, guest = await _sites(world, "ag")
+    assert await _cause_of(world.fleet.invite("a", "g", guest=True)) == "name_in_use"
+    world.fleet.cut("g")
+    await asyncio.sleep(15)
+    token = await world.fleet.invite("a", "g", guest=True)
+    world.fleet.heal()
+    await (other := SimulatedSite("g", world.fleet)).open()
+    assert await _cause_of(world.fleet.join(other, token)) == "name_in_use"
+    await world.fleet.join(guest, token)
+
+
+@story
+async def a_drill_has_the_fleets_versions_and_ends_the_tokens_that_it_revokes(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    await a.call(lambda api: tokens.make_token(api, TokenBody("ci", "admin", sha256=hash_of("ci")), None))
+    await world.save(b, "m:1", b"saved elsewhere")
+    await (drill := SimulatedSite("drill", world.fleet)).open()
+    await asyncio.sleep(5)
+    writers = set()
+    world.store._on_write = lambda process, _: writers.add(process.site)
+    await drill.restore(await a.back_up(), drill=True)
+    assert [*drill.state.versions] == ["m:1"] and await drill.call(lambda api: api.principals.look_up("ci"))
+    await a.insist(lambda core: tokens.revoke_token(a.api_of(core), "ci", None))
+    await asyncio.sleep(20)
+    assert not await drill.call(lambda api: api.principals.look_up("ci")) and "drill" not in writers
+
+
+@story
+async def an_heirs_restore_takes_on_nothing_that_its_predecessor_did_later(world: SharedNames) -> None:
+    old, heir = (SimulatedSite(name, world.fleet) for name in ("old", "heir"))
+
+    async def save(cluster: SimulatedSite, name: str) -> None:
+        body = VersionBody((world._upload("x", name.encode()),), warm=0)
+        await cluster.call(lambda api: calls.save_version(api, name, body, None))
+
+    await old.open()
+    first = await old.back_up()
+    await save(old, "inherited:1")
+    await heir.open()
+    await asyncio.sleep(5)
+    await heir.restore(first, take_over=True)
+    await asyncio.sleep(15)
+    second = await heir.back_up()
+    for cluster, name in ((heir, "both:1"), (old, "both:1"), (old, "later:1")):
+        await save(cluster, name)
+    await old.confirm(commands.RetireVersion("both:1"))
+    await old.call(lambda api: teams.set_team(api, "search", TeamBody(), None))
+    for backup in (second, first):
+        await heir.restore(backup, take_over=backup is first)
+        await asyncio.sleep(10)
+        assert {name: each.retired for name, each in heir.state.versions.items()} == {
+            "inherited:1": False,
+            "both:1": False,
+        }
+        assert not heir.state.teams
+
+
+@story
+async def an_origin_that_is_away_is_not_blamed_on_the_catalog(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    await world.save(a, "m:1", b"weights")
+    world.store.is_away = True
+    retiring = a.call(lambda api: calls.retire_version(api, "m:1", calls.ForceQuery(), None))
+    (error,) = await asyncio.gather(retiring, return_exceptions=True)
+    assert (error.reason.code, error.reason.cause) == ("origin_unavailable", "not_yet_lasting")
+
+
+@story
 async def a_version_brings_its_team_to_a_site_that_is_cut_off(world: SharedNames) -> None:
     async def read_as_ads(api: Api) -> None:
         route = SimpleNamespace(takes=(), path="/v1/versions/", method="GET", role="read")

@@ -35,6 +35,15 @@ class FakeTrust:
     def context_with(self, secret: bytes, caller: str, authority: str) -> Visit:
         return Visit(caller, self.authority_of(secret), authority)
 
+    def sign(self, content: bytes) -> bytes:
+        return self.authority.encode() + b"\0" + content
+
+    def read_own(self, signed: bytes) -> bytes:
+        signer, _, content = signed.partition(b"\0")
+        if signer != self.authority.encode():
+            raise ValueError
+        return content
+
     def shake_hands(self, visit: Visit) -> Identity:
         if visit.expects != self.authority:
             raise ssl.SSLCertVerificationError

@@ -1,6 +1,7 @@
 """The calls about versions and their copies."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack, overload
 
 from msgspec.structs import replace
@@ -9,7 +10,7 @@ from weightline.client.calls.base import LONG_CALL_S, AnyPath, Caller, Reply, lo
 from weightline.records import views
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import RetentionBody, RetentionView
-from weightline.records.teams import TOKEN_PREFIX, OriginPass
+from weightline.records.teams import TOKEN_PREFIX, TOKEN_UNKNOWN_AT_ORIGIN, OriginPass
 from weightline.records.views import Page, StartView
 
 if TYPE_CHECKING:
@@ -92,26 +93,27 @@ class VersionCalls(Caller):
         With `dry_run` it saves nothing, and returns what it would save and on what evidence.
         """
         only_in, allow_guest = names_in(only_in), names_in(allow_guest)
-        return self._publisher.publish(
-            version,
-            source,
-            saved=self._saved_version,
-            commit=lambda files, folders, division, patches: self.save_version(
+        with self._explaining_a_refused_pass():
+            return self._publisher.publish(
                 version,
-                files,
-                gpus=(division.gpus or 1) if gpus is None else gpus,
-                warm=warm,
-                folders=folders,
-                only_in=only_in,
-                allow_guest=allow_guest,
-                machines=division.machines,
-                parts=division.parts,
-                base=options["base"] if patches else None,
-                patches=patches,
-                in_memory=in_memory,
-            ),
-            **options,
-        )
+                source,
+                saved=self._saved_version,
+                commit=lambda files, folders, division, patches: self.save_version(
+                    version,
+                    files,
+                    gpus=(division.gpus or 1) if gpus is None else gpus,
+                    warm=warm,
+                    folders=folders,
+                    only_in=only_in,
+                    allow_guest=allow_guest,
+                    machines=division.machines,
+                    parts=division.parts,
+                    base=options["base"] if patches else None,
+                    patches=patches,
+                    in_memory=in_memory,
+                ),
+                **options,
+            )
 
     def save_version(
         self,
@@ -218,6 +220,23 @@ class VersionCalls(Caller):
         if self._publishing is None or self._publishing[0] != token:
             self._publishing = token, Publisher(cluster.origin, token, ca_file, cluster.origin_options)
         return self._publishing[1]
+
+    @contextmanager
+    def _explaining_a_refused_pass(self) -> Iterator[None]:
+        try:
+            yield
+        except WeightlineError as error:
+            cluster, used = self._described, self._publishing and self._publishing[0]
+            if not (cluster and used and TOKEN_UNKNOWN_AT_ORIGIN in str(error)) or used in (
+                cluster.origin_token,
+                cluster.token,
+            ):
+                raise
+            message = (
+                f"the origin at {cluster.origin} does not know the pass that the controllers gave for this "
+                "token; upgrade the origin, or check that it has the controllers' write token"
+            )
+            raise WeightlineError.of(replace(error.reason, message=message)) from None
 
     def _saved_version(self, version: str) -> views.VersionView | None:
         try:

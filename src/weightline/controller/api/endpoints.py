@@ -1,6 +1,5 @@
 """What routers ask: which replicas should get traffic, as a list or a stream."""
 
-import time
 from collections.abc import Iterable
 from typing import Annotated
 
@@ -174,6 +173,6 @@ def _refuse_if_unknowable(api: Api, only: str | None) -> None:
         awaited = [each.name for each in unenrolled if each.is_awaited]
         refuse_for([*sorted(without_key), *awaited], 0)
     unrecorded = state.deleted_deployments
-    if any(state.deployments.get(name, unrecorded).is_unknown(time.time()) for name in (only or "", *names)):
+    if any(api.render.is_unknown(state.deployments.get(name, unrecorded)) for name in (only or "", *names)):
         message = "the catalog was just restored, and machines have yet to say which replicas they run; retry"
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)

@@ -1,6 +1,5 @@
 """Turns catalog records and the machines' latest reports into what clients see."""
 
-import time
 from collections import Counter
 from collections.abc import Iterator
 
@@ -15,7 +14,7 @@ from weightline.policy.scheduler.deployments.census import is_out_of_reach
 from weightline.policy.telemetry import Progress, runs_outdated_runtime
 from weightline.records import views
 from weightline.records.attachments import Target
-from weightline.records.deployments import Deployment, Release
+from weightline.records.deployments import UNKNOWN_AT_MOST_S, DeletedDeployments, Deployment, Release
 from weightline.records.leases import Purpose
 from weightline.records.levels import LEVEL, SITES_LEVEL
 from weightline.records.machines import Duty, Machine, copy_folder
@@ -48,6 +47,7 @@ class Renderer:
         self.doubts = Doubts(self._state, core.telemetry)
         self._sizes: dict[str, int] = {}
         self._in_use = (0, 0), set[str]()
+        self._unknown_until: dict[float, float] = {}
 
     @property
     def site(self) -> str | None:
@@ -286,6 +286,13 @@ class Renderer:
         # A cause says that it was out of the endpoints before its machine fell silent.
         return reasons == {(Code.MACHINE_SILENT, None)}
 
+    def is_unknown(self, record: Deployment | DeletedDeployments) -> bool:
+        """Whether the replicas on record may still be a backup's. No other host's clock has a say in it."""
+        if not record.unknown_since:
+            return False
+        now = self._core.monotonic()
+        return now < self._unknown_until.setdefault(record.unknown_since, now + UNKNOWN_AT_MOST_S)
+
     def deployment(self, deployment: Deployment) -> views.DeploymentView:
         spec, limits = deployment.spec, deployment.limits
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
@@ -297,7 +304,7 @@ class Renderer:
         kept = sum(start.spec == deployment.last_good != spec for start in serving)
         is_as_planned = (len(as_specified), kept) == (moved, deployment.replicas - moved)
         previous = self._previous_release(deployment)
-        has_arrived = deployment.has_arrived and not deployment.is_unknown(time.time())
+        has_arrived = deployment.has_arrived and not self.is_unknown(deployment)
         return views.DeploymentView(
             name=deployment.name,
             version=spec.version,

@@ -11,6 +11,7 @@ from functools import lru_cache, partial
 from typing import Any
 
 from weightline.net.pki.identity import Credentials, Identity, Renewing, Role, new_context
+from weightline.records.reasons import Code, WeightlineError
 
 _MOST_CONTEXTS = 1024
 
@@ -60,6 +61,22 @@ class SiteTrust:
             own.certificate = Path(file.name)
             context = new_context(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), own, authority)
         return _Visiting.through(lambda: context, caller)
+
+    def sign(self, content: bytes) -> bytes:
+        from weightline.net.pki import signatures
+
+        try:
+            return signatures.sign(self._credentials, content)
+        except OSError as error:
+            raise WeightlineError(
+                Code.BAD_CONFIG, f"cannot read {error.filename}: {error.strerror}"
+            ) from None
+
+    def read_own(self, signed: bytes) -> bytes:
+        """Raises ValueError unless it came from `sign` in this cluster."""
+        from weightline.net.pki import signatures
+
+        return signatures.read_own(self._credentials, signed)
 
     def _make_context(self, caller: str, authority: str) -> ssl.SSLContext:
         def load() -> ssl.SSLContext:

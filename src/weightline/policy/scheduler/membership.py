@@ -71,7 +71,8 @@ def _describe(cache: SchedulerCache, command: commands.DescribeSite) -> None:
 def _invite(cache: SchedulerCache, invitation: Invitation) -> None:
     state = cache.state
     check_trusted(own_site(state.sites), "invite a site")
-    membership.check_free(state.sites, Site(invitation.site, invitation.region))
+    name = "" if invitation.site in state.sites else invitation.site
+    membership.check_free(state.sites, Site(name, invitation.region))
     for each in [each for each in state.invitations.values() if each.expires_at < cache.now]:
         cache.write(Deletion(Invitation, each.name))
     if len(state.invitations) >= membership.MOST_SITES:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tests.support.policy.deployments import restored
 from tests.support.policy.scheduling import Fleet
 from weightline.controller.api.endpoints import _refuse_if_unknowable
+from weightline.controller.api.render import Renderer
 from weightline.records import commands
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import WeightlineError
@@ -15,11 +16,18 @@ from weightline.records.reports import Holding, Phase
 from weightline.records.starts import StartSpec
 
 
+def api_of(fleet):
+    core = SimpleNamespace(
+        catalog=SimpleNamespace(state=fleet.catalog), telemetry=None, monotonic=lambda: fleet.now
+    )
+    return SimpleNamespace(state=fleet.catalog, render=Renderer(core))
+
+
 def test_no_empty_list_is_given_while_any_machine_has_yet_to_enrol():
     fleet = Fleet(3)
     fleet.publish("a:1")
     fleet.scale("a:1", 0)
-    state, api = fleet.catalog, SimpleNamespace(state=fleet.catalog)
+    state, api = fleet.catalog, api_of(fleet)
     state.apply(replace(state.deployments["chat"], restored=True))
     _refuse_if_unknowable(api, "chat")
     state.apply(replace(state.enrolments["m1"], credential=None))
@@ -38,13 +46,12 @@ def test_setting_a_count_does_not_make_the_replicas_known():
     state.apply(replace(state.enrolments["m1"], credential=None))
     state.apply(replace(state.deployments["chat"], replicas=2))
     with pytest.raises(WeightlineError, match="such as m1"):
-        _refuse_if_unknowable(SimpleNamespace(state=state), "chat")
+        _refuse_if_unknowable(api_of(fleet), "chat")
 
 
-def test_no_list_is_given_before_todays_replicas_could_be_adopted(monkeypatch):
+def test_no_list_is_given_before_todays_replicas_could_be_adopted():
     fleet, late = restored()
-    api = SimpleNamespace(state=fleet.catalog)
-    monkeypatch.setattr("time.time", lambda: fleet.now)
+    api = api_of(fleet)
     fleet.run(1)
     held = Holding("s-today", 1, StartSpec("a:2", 1), (0,), Phase.READY, deployment="chat")
     fleet.restore(late)
@@ -57,10 +64,16 @@ def test_no_list_is_given_before_todays_replicas_could_be_adopted(monkeypatch):
     _refuse_if_unknowable(api, "chat")
 
 
-def test_the_refusal_ends_even_if_no_leader_ends_it(monkeypatch):
+def test_a_wrong_clock_does_not_end_the_refusal(monkeypatch):
     fleet, _ = restored()
-    api = SimpleNamespace(state=fleet.catalog)
-    monkeypatch.setattr("time.time", lambda: fleet.now)
+    monkeypatch.setattr("time.time", lambda: fleet.now + 60)
+    with pytest.raises(WeightlineError, match="restored"):
+        _refuse_if_unknowable(api_of(fleet), "chat")
+
+
+def test_the_refusal_ends_even_if_no_leader_ends_it():
+    fleet, _ = restored()
+    api = api_of(fleet)
     with pytest.raises(WeightlineError, match="restored"):
         _refuse_if_unknowable(api, "chat")
     fleet.now += 60
@@ -68,12 +81,13 @@ def test_the_refusal_ends_even_if_no_leader_ends_it(monkeypatch):
 
 
 def test_a_machine_that_enrolled_after_a_lost_clusters_backup_may_have_the_replicas():
-    state = Fleet(1).catalog
+    fleet = Fleet(1)
+    state = fleet.catalog
     state.apply(later := Enrolment("later", None, released_key="key", unheard=True))
     with pytest.raises(WeightlineError, match="such as later"):
-        _refuse_if_unknowable(SimpleNamespace(state=state), "made since the backup")
+        _refuse_if_unknowable(api_of(fleet), "made since the backup")
     state.apply(replace(later, revoked=("key",), unheard=False))
-    _refuse_if_unknowable(SimpleNamespace(state=state), "made since the backup")
+    _refuse_if_unknowable(api_of(fleet), "made since the backup")
 
 
 @pytest.mark.parametrize("is_dead", [True, False])
@@ -85,8 +99,8 @@ def test_so_may_one_that_was_dead_or_had_yet_to_register_at_that_backup(is_dead)
     fleet.catalog.apply(Enrolment(name, None, released_key="key", unheard=True))
     fleet.fail_over(rebuilt=True)
     with pytest.raises(WeightlineError, match=f"such as {name}"):
-        _refuse_if_unknowable(SimpleNamespace(state=fleet.catalog), "made since the backup")
+        _refuse_if_unknowable(api_of(fleet), "made since the backup")
     assert any(each.startswith(name) and "must enrol" in each for each in fleet.scheduler.liveness.notices())
     fleet.submit(commands.DeclareDead((name,)))
-    _refuse_if_unknowable(SimpleNamespace(state=fleet.catalog), "made since the backup")
+    _refuse_if_unknowable(api_of(fleet), "made since the backup")
     assert not fleet.scheduler.liveness.notices()

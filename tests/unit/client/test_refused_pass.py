@@ -1,0 +1,26 @@
+"""A token is not called invalid by an origin that is too old for passes."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from weightline.client import Client
+from weightline.publish.publisher import Publisher
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.teams import TOKEN_PREFIX, OriginPass
+
+
+@pytest.mark.parametrize(("given", "advice"), [("a pass", "upgrade the origin"), (None, "is not valid")])
+def test_the_origin_is_blamed_only_if_the_controllers_gave_a_pass(monkeypatch, given, advice):
+    def refuse(*_, **__):
+        raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "cannot use it: the token is not valid at the origin")
+
+    monkeypatch.setattr(Publisher, "publish", refuse)
+    monkeypatch.setattr(Client, "call", lambda *_: OriginPass(given))
+    token = TOKEN_PREFIX + "secret"
+    with Client("https://127.0.0.1:1", token) as client:
+        client._described = SimpleNamespace(
+            origin="https://127.0.0.1:2", token=token, origin_token=None, ca_file=None, origin_options={}
+        )
+        with pytest.raises(WeightlineError, match=advice):
+            client.publish("m:1", "folder")
