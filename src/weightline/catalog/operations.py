@@ -57,6 +57,7 @@ async def restore(
     lasting: Lasting | None = None,
     lost_keys: Keys | None = None,
     seen_stopped: bool = False,
+    may_lack_facts: bool = False,
 ) -> None:
     """Begins a new generation from `backup`. If a replica holds data, `discard` must be its generation.
 
@@ -80,7 +81,9 @@ async def restore(
     _check_room(catalog, backup.stat().st_size)
     serials = info.serials if lost_keys is None else {}
     made = info.generation, info.revision
-    replica.restoration = Restoration(backup, made, lasting or Lasting(info.cluster), serials, lost_keys)
+    replica.restoration = Restoration(
+        backup, made, lasting or Lasting(info.cluster), serials, lost_keys, may_lack_facts
+    )
     try:
         after = max(info.generation, time())
         await _await_opening(catalog, replica.rejoin.order(tuple(sorted(without)), True, monotonic(), after))

@@ -381,7 +381,7 @@ class Core:
         self.departures.catalog_changed(others)
         self._other_versions.catalog_changed(others)
         self.lost_names.catalog_changed(others)
-        self.origin_tokens.catalog_changed(others)
+        self.origin_tokens.catalog_changed(others, self.catalog.state.sites)
         ended = self._ended.copy()
         self._ended.clear()
         for subscriber in self._subscribers.copy():

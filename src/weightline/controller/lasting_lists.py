@@ -59,8 +59,7 @@ class LastingLists:
             return await ask_any(self._sites, RECALL, cluster) or Lasting()
         except WeightlineError as error:
             if error.reason.cause != "upgrade_unfinished":
-                message = f"no trusted site has said what this guest had revoked: {error}"
-                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+                raise
             return Lasting()  # All the trusted sites run 0.7.0, so none has kept anything.
 
     async def write_as_guest(self, facts: Lasting) -> None:

@@ -1,6 +1,7 @@
 """Gives each machine and publisher a token of its own for the own origin, and revokes it with its holder."""
 
 import asyncio
+from collections.abc import Mapping
 from contextlib import suppress
 
 from weightline.common.config import OriginAccess
@@ -9,9 +10,12 @@ from weightline.origin.bucket import Bucket
 from weightline.origin.machine_tokens import REVOKED, machine_token, revocation_key
 from weightline.origin.passes import holder_of, pass_for
 from weightline.origin.tasks import in_parallel
+from weightline.policy.sites.membership import own_site
+from weightline.policy.sites.quorum import seats_apart
 from weightline.policy.state import Transition
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import Site
 from weightline.records.teams import NamedToken
 
 RETRY_S = 1.0
@@ -39,13 +43,13 @@ class OriginTokens:
         path = self._bucket.access.token_file
         return pass_for(holder, expires_at, _standing_token(path), now) if path else None
 
-    def catalog_changed(self, transitions: list[Transition]) -> None:
+    def catalog_changed(self, transitions: list[Transition], sites: Mapping[str, Site] = {}) -> None:
         for _, record in transitions:
             if isinstance(record, Enrolment) and not self._revoked.issuperset(record.revoked):
                 self._revoked.update(record.revoked)
                 self._changed.set()
             elif isinstance(record, NamedToken) and record.revoked and record.role in ("publish", "admin"):
-                self._revoked.add(holder_of(record.name))
+                self._revoked.update(_holders_to_revoke(record, sites))
                 self._changed.set()
 
     def notices(self) -> list[str]:
@@ -79,6 +83,14 @@ class OriginTokens:
             missing = set(map(revocation_key, revoked)) - (await self._bucket.sizes(REVOKED)).keys()
             await in_parallel(lambda key: self._bucket.put(key, b""), missing)
             self._told = revoked
+
+
+def _holders_to_revoke(token: NamedToken, sites: Mapping[str, Site]) -> list[str]:
+    """What a removed site revokes of the fleet's tokens stays valid in the fleet."""
+    own, seats = own_site(sites), seats_apart(sites)
+    is_only_here = token.revocations and all(each.scope in seats for each in token.revocations)
+    is_spared = own and own.removed and is_only_here and token.scope not in seats
+    return [holder_of(token.name, seat) for seat in (seats if is_spared else ["", *seats])]
 
 
 def _standing_token(path: str) -> str:

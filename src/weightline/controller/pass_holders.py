@@ -6,6 +6,7 @@ holder is noted at the origin before it gets a pass.
 
 import asyncio
 import logging
+from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from weightline.controller.origin_tokens import COMPARE_EVERY_S, RETRY_S
@@ -17,6 +18,7 @@ from weightline.origin.passes import (
     suspension_key,
 )
 from weightline.origin.tasks import in_parallel, together
+from weightline.policy.sites.quorum import seat_of, seats_apart
 from weightline.records.teams import hash_of
 
 if TYPE_CHECKING:
@@ -29,8 +31,9 @@ log = logging.getLogger(__name__)
 
 async def give_pass(core: "Core", token_hash: str, expires_at: float | None) -> str | None:
     """None for object storage, and in a drill, which does not hear what production revokes."""
-    holder, bucket = holder_of(token_hash), core.origin.bucket
     await core.barrier()
+    seat = seat_of(site) if (site := core.sites.me) and site.removed else ""
+    holder, bucket = holder_of(token_hash, seat), core.origin.bucket
     if core.recovery.is_drill or not (sealed := core.origin_tokens.pass_for(holder, expires_at, core.now())):
         return None
     folder_of = named_holders_folder if token_hash in core.catalog.state.tokens else holders_folder
@@ -58,9 +61,13 @@ async def keep_suspending_lost_holders(core: "Core") -> None:
 async def review_holders(core: "Core") -> bool:
     """Also lifts the suspensions of tokens that have come back. False if other sites have yet to be heard."""
 
+    def holders_of(hashes: Iterable[str]) -> set[str]:
+        seats = "", *seats_apart(core.catalog.state.sites)
+        return {holder_of(each, seat) for each in hashes for seat in seats}
+
     def lost_among(holders: set[str]) -> set[str]:
         known = (*core.catalog.state.tokens, *map(hash_of, core.tokens.admin_tokens()))
-        return set(map(suspension_key, holders.difference(map(holder_of, known)))) - suspended
+        return set(map(suspension_key, holders.difference(holders_of(known)))) - suspended
 
     bucket, clusters = core.origin.bucket, [*filter(None, core.recovery.saver_ids())]
     listings = await in_parallel(bucket.sizes, [*map(holders_folder, clusters)])
@@ -70,7 +77,7 @@ async def review_holders(core: "Core") -> bool:
     named = {holder for folder, _, holder in notes if folder in map(named_holders_folder, clusters)}
     suspended = set(await bucket.sizes(SUSPENDED))
     await core.barrier()
-    valid = named.intersection(holder_of(t.name) for t in core.catalog.state.tokens.values() if not t.revoked)
+    valid = named & holders_of(t.name for t in core.catalog.state.tokens.values() if not t.revoked)
     await in_parallel(bucket.delete, suspended.intersection(map(suspension_key, valid)))
     await in_parallel(lambda key: bucket.put(key, b""), lost_among(holders - named))
     # A named token that a restore has lost is still valid if another site has it.

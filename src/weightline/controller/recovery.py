@@ -29,6 +29,7 @@ from weightline.policy.sites import membership
 from weightline.policy.sites.places import is_guest
 from weightline.policy.state import CatalogState, Transition
 from weightline.records import commands
+from weightline.records.catalog import AWAITING_FACTS
 from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.levels import LEVEL, SITES_LEVEL
 from weightline.records.machines import Enrolment
@@ -147,7 +148,8 @@ class Recovery:
             )
             return [notice] * bool(damaged)
         cause = f" ({self._problem})" if self._problem else ""
-        return [f"the versions that only the origin remembers are still to be saved again{cause}"]
+        notices = [f"the versions that only the origin remembers are still to be saved again{cause}"]
+        return notices + [AWAITING_FACTS.message] * self._catalog.state.deleted_deployments.awaits_facts
 
     @property
     def facts(self) -> Lasting:
@@ -221,13 +223,11 @@ class Recovery:
             self._origin.damaged_claims.clear()
             facts, beyond, inherited = self.facts, list[Saved](), set[str]()
             if self._is_guest:
-                facts = facts.merged(await self._lists.read_as_guest(catalog.cluster))
+                with suppress(WeightlineError):
+                    facts = await self._take_guests_facts()
             else:
                 await leave_witness(self._origin.bucket)
-                if catalog.predecessors or facts.predecessors:
-                    heirs = {catalog.cluster, *catalog.predecessors, *facts.predecessors}
-                    inherited = await neighbours.inherited_by(self._origin.bucket, heirs)
-                facts = await self._whole_facts(inherited)
+                inherited, facts = await self._inherited(), await self._whole_facts()
                 await self._repeat(self._lost(Lasting(sites=facts.sites)))
                 beyond = await self._origin.saved_beyond(set(catalog.state.versions))
             if shares_names(self._sites):
@@ -239,6 +239,8 @@ class Recovery:
             if of_all:
                 await self._adopt(foreign)
             await self._repeat(self._lost(facts))
+            if not self._is_guest:
+                await self._end_wait_for_facts(generation)
             await self._repeat(_commands_to_keep(facts, catalog.state))
             if catalog.recovering:
                 await self._repeat(_commands_to_flag(facts, catalog.state))
@@ -263,15 +265,34 @@ class Recovery:
 
         return is_own
 
-    async def _whole_facts(self, inherited: set[str]) -> Lasting:
-        """This cluster's, and those of the predecessors that are not yet `inherited`.
+    async def _end_wait_for_facts(self, generation: int) -> None:
+        if self._catalog.state.deleted_deployments.awaits_facts and self._catalog.generation == generation:
+            await self._submitter.submit(commands.RecallDeployments({}, {}, is_last=True))
+
+    async def _take_guests_facts(self) -> Lasting:
+        generation = self._catalog.generation
+        self.remember(await self._lists.read_as_guest(self._catalog.cluster))
+        await self._repeat(self._lost(facts := self.facts))
+        await self._end_wait_for_facts(generation)
+        return facts
+
+    async def _inherited(self) -> set[str]:
+        lost = self._catalog.predecessors | self.facts.predecessors
+        return (
+            await neighbours.inherited_by(self._origin.bucket, {self._catalog.cluster, *lost})
+            if lost
+            else set()
+        )
+
+    async def _whole_facts(self) -> Lasting:
+        """This cluster's, and those of the predecessors that it has yet to inherit.
 
         A predecessor may have come back to life, so it has no say in the versions that the catalog has.
         """
         cluster = self._catalog.cluster
         facts = self.facts.merged(Lasting(cluster, predecessors=self._catalog.predecessors))
         facts = reduce(Lasting.merged, (await self.lists_at_origin([cluster])).values(), facts)
-        if unread := facts.predecessors - inherited:
+        if unread := facts.predecessors - await self._inherited():
             for each in (await self.lists_at_origin(unread)).values():
                 saved = self._catalog.state.versions
                 retired, purged = each.retired.difference(saved), each.purged.difference(saved)
@@ -315,14 +336,14 @@ class Recovery:
                         await asyncio.sleep(_REFUSED_RETRY_S)
 
     async def _recall_as_guest(self) -> None:
-        """A new controller has no list of its own, and a restored guest may learn only later of its fleet."""
+        """A guest's restore does not wait for other sites, and a new controller has no list of its own."""
         catalog, done = self._catalog, None
         while True:
             await asyncio.sleep(RETRY_S)
             occasion = catalog.generation, shares_names(self._sites)
             if occasion != done and catalog.loaded and self._is_guest:
                 with suppress(WeightlineError):
-                    self.remember(await self._lists.read_as_guest(catalog.cluster))
+                    await self._take_guests_facts()
                     done = occasion
 
     async def _follow_revocations_in_drill(self) -> None:

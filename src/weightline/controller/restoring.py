@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from time import monotonic
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -14,29 +15,40 @@ from weightline.etcd.backup import check_backup, records_in
 from weightline.etcd.lasting import Lasting
 from weightline.etcd.reconciling import Keys
 from weightline.origin import neighbours
+from weightline.policy.sites.places import is_guest
 from weightline.records.machines import Enrolment
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import Site
 from weightline.records.versions import Version
 
 
-async def plan_restore(
-    core: Core, path: Path, drill: bool, take_over: bool
-) -> tuple[Collection[str], Lasting, Keys | None]:
-    """The backup's versions, the facts to hold on top of it, and the keys of its machines if they are lost.
+class RestorePlan(NamedTuple):
+    versions: Collection[str]
+    """Those in the backup."""
+    facts: Lasting
+    """They are to hold on top of it."""
+    lost_keys: Keys | None = None
+    may_lack_facts: bool = False
+    """The origin is away, and this controller's folder may be an old copy, since it has no catalog."""
 
-    A cluster's own backup can be restored while the origin is away. Another's cannot, since only the origin
-    knows what that cluster has retired and revoked since.
+
+async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> RestorePlan:
+    """A cluster's own backup can be restored while the origin is away.
+
+    Another's cannot, since only the origin knows what that cluster has retired and revoked since.
     """
     info = await asyncio.to_thread(check_backup, path)
     manifests = {name: version.manifest for name, version in core.catalog.state.versions.items()}
     facts, saved = core.recovery.facts, frozenset(manifests) or None
-    lists: dict[str, Lasting] = {}
+    lists, has_read_facts = dict[str, Lasting](), False
     try:
         lists = await core.recovery.lists_at_origin(
             None if drill or take_over else [facts.cluster, info.cluster]
         )
         facts = facts.merged(lists.get(facts.cluster, Lasting()))
+        # A guest's are kept by a trusted site, even if it has an origin of its own.
+        has_read_facts = not (is_guest(facts.sites) or await asyncio.to_thread(_is_a_guests, path))
         if drill or take_over:
             for lost in (
                 await neighbours.inherited_by(
@@ -68,13 +80,14 @@ async def plan_restore(
     succession.check_purpose(backup, restorer, drill, take_over)
     if drill or take_over:
         facts, lost_keys = succession.inherit(backup, facts, lists, drill)
-        return versions, facts, lost_keys
+        return RestorePlan(versions, facts, lost_keys)
     cluster = info.cluster or facts.cluster
     # Controllers that had lost their id may have saved versions under a new one.
     interim = frozenset({facts.cluster} - {cluster, ""})
     facts = replace(facts, cluster=cluster, claimants=facts.claimants | interim)
     facts = facts.merged(lists.get(cluster, Lasting()))
-    return versions, facts.merged(Lasting(predecessors=info.predecessors)), None
+    may_lack_facts = not (has_read_facts or core.replica.describe().generation)
+    return RestorePlan(versions, facts.merged(Lasting(predecessors=info.predecessors)), None, may_lack_facts)
 
 
 def _without_decisions(facts: Lasting) -> Lasting:
@@ -86,6 +99,10 @@ def _without_decisions(facts: Lasting) -> Lasting:
         serials=facts.serials,
         predecessors=facts.predecessors,
     )
+
+
+def _is_a_guests(backup: Path) -> bool:
+    return any(site.own and site.guest for site in records_in(backup, Site))
 
 
 def _read(backup: Path, saved: Mapping[str, Manifest]) -> tuple[frozenset[str], frozenset[tuple[str, str]]]:

@@ -12,6 +12,7 @@ from weightline.etcd.restored_deployments import restored_deployments
 from weightline.policy.sites import membership
 from weightline.policy.sites.quorum import scopes_of
 from weightline.policy.state import CatalogState
+from weightline.records.attachments import Binding
 from weightline.records.catalog import Change, Deletion
 from weightline.records.machines import Duty, Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, Reason
@@ -35,6 +36,7 @@ class Restoration:
     serials: dict[str, str]
     lost_keys: Keys | None = None
     """Those of the machines that must enrol again. None if the backup is this cluster's own."""
+    may_lack_facts: bool = False
 
     def facts_with(self, latest: Lasting) -> Lasting:
         """The old catalog went on taking writes while this was planned, so `latest` may have more."""
@@ -44,7 +46,9 @@ class Restoration:
         return replace(facts, settings=settings)
 
 
-def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: float) -> Iterator[Change]:
+def reconcile(
+    state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: float, may_lack_facts: bool = False
+) -> Iterator[Change]:
     """Drops what a lost write may have changed, and repeats the lasting facts. It names no record twice."""
     enrolments, forgotten = _enrolments(state, facts, lost_keys)
     yield from (each for each in enrolments if each != state.enrolments.get(each.name))
@@ -86,7 +90,12 @@ def reconcile(state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: 
     for name, inventory in state.inventories.items():
         # Its machine may have got copies since, and any list that it sends is newer.
         yield Deletion(Inventory, name) if name in forgotten else replace(inventory, sequence=0, partial=True)
-    yield from restored_deployments(state, facts.settings, now)
+    awaits_facts = may_lack_facts or state.deleted_deployments.awaits_facts
+    for binding in state.bindings.values():
+        if awaits_facts or binding.version in facts.retired:
+            # It would order a load, although it may have been detached. A server that has it will say so.
+            yield Deletion(Binding, binding.name)
+    yield from restored_deployments(state, facts.settings, now, awaits_facts)
     for version in state.versions.values():
         if (updated := _version(version, facts)) != version:
             yield updated

@@ -14,12 +14,12 @@ from weightline.records.deployments import DeletedDeployments, Deployment
 
 
 def restored_deployments(
-    state: CatalogState, settings: Mapping[str, Setting], now: float
+    state: CatalogState, settings: Mapping[str, Setting], now: float, awaits_facts: bool
 ) -> Iterator[Deployment | DeletedDeployments]:
     recall = _recall(state, settings)
     for name, deployment in state.deployments.items():
         yield deployment.as_restored(now, recall.changed.get(name) or recall.deleted.get(name, ()))
-    yield replace(with_recalled(state, recall), restored=True, unknown_since=now)
+    yield replace(with_recalled(state, recall), restored=True, unknown_since=now, awaits_facts=awaits_facts)
 
 
 def late_recalls(

@@ -6,6 +6,7 @@ A pass is sealed as a machine's token is, but under the controllers' write token
 import threading
 from collections import OrderedDict
 from collections.abc import Iterable
+from hashlib import sha256
 
 from weightline.origin import layout
 from weightline.origin.disk import ObjectFiles
@@ -17,8 +18,9 @@ SUSPENDED = f"{layout.FORMAT}/suspended"
 _READ = (f"{layout.FILES}/", f"{layout.DATA}/", f"{layout.HINTS}/", f"{layout.VERSIONS}/", layout.WITNESS)
 
 
-def holder_of(token_hash: str) -> str:
-    return token_hash[:32]
+def holder_of(token_hash: str, seat: str = "") -> str:
+    """A removed site gives its `seat`, so that neither it nor its former fleet ends the other's passes."""
+    return (sha256(f"{token_hash} {seat}".encode()).hexdigest() if seat else token_hash)[:32]
 
 
 def holders_folder(cluster: str) -> str:

@@ -26,6 +26,12 @@ STILL_RECOVERING = Reason(
     "the catalog was restored, and has yet to save again the versions that only the origin remembers",
     "recovering_versions",
 )
+AWAITING_FACTS = Reason(
+    Code.OVERLOADED,
+    "the catalog was restored, and starts nothing until it has learned what was retired or deleted since the "
+    "backup; bring back the origin, or in a guest a trusted site",
+    "recovering_retirements",
+)
 
 
 class Fence(Data):

@@ -195,6 +195,8 @@ class RecallDeployments(Data, tag=True):
 
     changed: dict[str, Stamp]
     deleted: dict[str, Stamp]
+    is_last: bool = False
+    """The catalog now has every lasting fact."""
 
 
 class Attach(Data, tag=True):

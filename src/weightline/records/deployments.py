@@ -251,10 +251,6 @@ class Deployment(Wish, tag="deployment"):
         is_done = self.has_served if self.canary else self.last_good in (None, self.spec)
         return not self.needs_operator and (is_done or not self.replicas)
 
-    def is_unknown(self, now: float) -> bool:
-        """Whether the replicas on record may still be a backup's."""
-        return _is_recent(self.unknown_since, now)
-
     def as_restored(self, now: float, changed_at: Stamp = ()) -> "Deployment":
         """The record that a backup's becomes. `changed_at` is when it was given another release."""
         return replace(
@@ -304,18 +300,13 @@ class DeletedDeployments(Data, tag="deleted_deployments"):
     """The catalog has lost writes at some time."""
     unknown_since: float = 0.0
     """When the catalog was restored, until the leader has heard which deployments run today."""
+    awaits_facts: bool = False
+    """Only the origin can say what was retired or deleted since the backup, so nothing new may start yet."""
 
     def in_generation(self, generation: int) -> "DeletedDeployments":
         if generation == self.generation:
             return self
         return replace(self, generation=generation, names=(), detached=(), stopped=())
-
-    def is_unknown(self, now: float) -> bool:
-        return _is_recent(self.unknown_since, now)
-
-
-def _is_recent(restored_at: float, now: float) -> bool:
-    return bool(restored_at) and abs(now - restored_at) < UNKNOWN_AT_MOST_S
 
 
 class DeploymentChanges(Data):

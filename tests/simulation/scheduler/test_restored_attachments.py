@@ -3,6 +3,7 @@
 import pytest
 
 from tests.support.simulation.restores import Restores
+from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records import commands
 from weightline.records.attachments import Target
 
@@ -75,3 +76,74 @@ def test_a_replica_whose_machine_reports_late_still_gets_a_new_one(old_agents):
     fleet.restore(fleet.back_up())
     attach(fleet, "sql:1")
     assert len(fleet.adapters()) == 3
+
+
+def hooks(fleet: Restores) -> int:
+    return sum(len(agent.hooks) for agent in fleet.agents.values())
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("loading_s", [0, 0.5, 15])
+@pytest.mark.parametrize("is_origin_away", [False, True])
+def test_one_that_was_retired_since_the_backup_is_not_loaded(old_agents, machines, loading_s, is_origin_away):
+    fleet = Restores(old_agents=old_agents)
+    fleet.change(version="a:1", replicas=1, machines=machines, drain_s=0)
+    fleet.submit(commands.Attach(CHAT, "sql", "sql:1"))
+    fleet.run(loading_s)
+    backup = fleet.back_up()
+    fleet.run(15)
+    assert len(fleet.adapters()) == machines
+    fleet.submit(commands.Detach(CHAT, "sql"))
+    fleet.run(15)
+    assert fleet.submit(commands.RetireVersion("sql:1")) is None
+    before = hooks(fleet)
+    fleet.restore(backup, with_facts=not is_origin_away, awaits_facts=is_origin_away)
+    fleet.run(20)
+    if is_origin_away:
+        fleet.submit(commands.RetireVersion("sql:1", force=True))
+        fleet.submit(commands.RecallDeployments({}, {}, is_last=True))
+    fleet.run(20)
+    assert not fleet.adapters() and hooks(fleet) == before
+
+
+def test_one_stays_loaded_while_the_origin_is_awaited_and_spreads_afterwards(old_agents):
+    fleet = serving(old_agents)
+    fleet.submit(commands.Attach(CHAT, "sql", "sql:1"))
+    while not (loaded := fleet.adapters()):
+        fleet.run(0.5)
+    fleet.restore(fleet.back_up(), awaits_facts=True)
+    fleet.run(20)
+    assert fleet.adapters() == loaded
+    fleet.submit(commands.RecallDeployments({}, {}, is_last=True))
+    fleet.run(20)
+    assert len(fleet.adapters()) == hooks(fleet) == 3
+
+
+def test_a_detach_that_a_late_machine_shows_to_have_happened_unloads_the_others(old_agents):
+    fleet = serving(old_agents)
+    attach(fleet, "sql:1", 1)
+    machine = next(name for name, agent in fleet.agents.items() if agent.servers and not agent.hooks)
+    backup, (late, *_) = fleet.back_up(), fleet.agents[machine].servers
+    fleet.cut = fleet.agents.keys() - {machine}
+    fleet.submit(commands.Detach(CHAT, "sql"))
+    fleet.run(10)
+    attach(fleet, "sql:2", to=Target(late, is_start=True))
+    fleet.cut = {machine}
+    fleet.restore(backup)
+    fleet.run(5)
+    fleet.cut = set()
+    fleet.run(20)
+    assert old_agents or fleet.adapters() == {late: "sql:2"}
+
+
+@pytest.mark.parametrize("version", ["sql:1", "sql:2"])
+def test_one_that_the_last_release_changed_since_the_backup_is_not_set_back(old_agents, version, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(SchedulerCache, "stamp", lambda _: ())
+        fleet = serving(old_agents)
+        attach(fleet, "sql:1", 1)
+        backup = fleet.back_up()
+        attach(fleet, version, 2)
+    fleet.restore(backup)
+    fleet.run(20)
+    assert list(fleet.adapters().values()) == [version] * 2

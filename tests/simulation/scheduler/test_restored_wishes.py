@@ -188,9 +188,9 @@ def test_no_deployment_is_called_unknown_until_the_machines_have_reported():
     fleet.change(version="a:1", replicas=3)
     fleet.cut = {"m1"}
     fleet.restore(backup)
-    assert fleet.catalog.deleted_deployments.is_unknown(fleet.now)
+    assert fleet.catalog.deleted_deployments.unknown_since
     fleet.run(5)
-    assert fleet.chat.is_unknown(fleet.now)
+    assert fleet.chat.unknown_since
     fleet.cut = set()
     fleet.run(2)
     assert not (fleet.chat.unknown_since or fleet.catalog.deleted_deployments.unknown_since)
@@ -220,7 +220,7 @@ def test_a_machine_that_is_dead_only_in_the_backup_is_awaited():
     assert fleet.submit(commands.DeclareDead(("m1",))) is None
     fleet.restore(fleet.back_up())
     fleet.run(10)
-    assert fleet.chat.is_unknown(fleet.now)
+    assert fleet.chat.unknown_since
     fleet.run(10)
     assert not fleet.chat.unknown_since
 
@@ -348,3 +348,35 @@ def test_a_version_that_is_set_before_its_machine_reports_confirms_no_other_fiel
     fleet.run(30)
     assert [start.spec for start in fleet.catalog.starts.values()] == [spec] == [fleet.chat.spec]
     assert fleet.servers() == before
+
+
+@pytest.mark.parametrize("was_deleted", [True, False])
+def test_nothing_starts_until_the_origin_has_said_what_was_retired_or_deleted(was_deleted):
+    fleet = serving()
+    backup = fleet.back_up()
+    fleet.submit(commands.DeleteDeployment("chat")) if was_deleted else fleet.ask(replicas=0)
+    fleet.run(30)
+    fleet.restore(backup, with_facts=False, awaits_facts=True)
+    fleet.run(60)
+    start = commands.CreateStarts("key", fleet.chat.spec, 1)
+    assert fleet.submit(start).cause == fleet.chat.reason.cause == "recovering_retirements"
+    assert not fleet.servers()
+    for recall in late_recalls(fleet.catalog, fleet.facts.settings, fleet.generation):
+        fleet.submit(recall)
+    fleet.submit(commands.RecallDeployments({}, {}, is_last=True))
+    fleet.run(10)
+    assert len(fleet.servers()) == (0 if was_deleted else fleet.chat.replicas)
+    assert fleet.submit(start) is None
+
+
+def test_a_start_that_was_stopped_since_the_backup_is_not_blamed_on_its_machine():
+    fleet = Restores()
+    fleet.submit(commands.CreateStarts("key", StartSpec("a:1"), 1))
+    fleet.run(10)
+    backup, ended = fleet.back_up(), []
+    fleet.submit(commands.StopStarts(tuple(fleet.servers())))
+    fleet.run(10)
+    fleet.restore(backup)
+    fleet.scheduler._cache.end_listeners.append(ended.append)
+    fleet.run(10)
+    assert [start.reason.cause for start in ended] == ["ended_before_restore"]

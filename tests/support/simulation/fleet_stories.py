@@ -231,6 +231,35 @@ async def an_heirs_restore_takes_on_nothing_that_its_predecessor_did_later(world
 
 
 @story
+async def a_version_that_is_published_again_outlasts_the_loss_of_its_records(world: SharedNames) -> None:
+    (a,), objects = await _sites(world, "a"), world.store.objects
+    backup = await a.back_up()
+    await world.save(a, "m:1", b"weights")
+    for key in [key for key in objects if key.startswith((layout.VERSIONS, layout.SPARES))]:
+        del objects[key]
+    await world.save(a, "m:1", b"weights")
+    await _lose_everything(a, backup)
+    assert [*a.state.versions] == ["m:1"]
+
+
+@story
+async def a_removed_site_revokes_only_its_own_passes(world: SharedNames) -> None:
+    async def holder_at(api: Api) -> str:
+        api.core.origin_tokens.pass_for = lambda holder, *_: holder
+        return await give_pass(api.core, hash_of("ci"), None)
+
+    a, b = await _sites(world, "ab")
+    await a.call(lambda api: tokens.make_token(api, TokenBody("ci", "admin", sha256=hash_of("ci")), None))
+    await world.fleet.remove("b", by="a")
+    await asyncio.sleep(5)
+    fleets, own = await a.call(holder_at), await b.call(holder_at)
+    await b.insist(lambda core: tokens.revoke_token(b.api_of(core), "ci", None))
+    await asyncio.sleep(1)
+    revoked = b.leader.core.origin_tokens._revoked
+    assert own in revoked and fleets not in revoked
+
+
+@story
 async def an_origin_that_is_away_is_not_blamed_on_the_catalog(world: SharedNames) -> None:
     (a,) = await _sites(world, "a")
     await world.save(a, "m:1", b"weights")

@@ -226,7 +226,8 @@ class SharedNames:
         try:
             return await site.call(lambda api: call(api, name, query, None))
         except WeightlineError as error:
-            if error.reason.code in REFUSALS[: 3 if what == "purged" else 4]:
+            is_in_force = error.reason.cause == "not_yet_lasting"
+            if error.reason.code in REFUSALS[: 3 if what == "purged" else 4] and not is_in_force:
                 self.stories[name].may_be.subtract(asked)
             raise
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tests.support.agent.fake_agent import FakeAgent
 from tests.support.policy.scheduling import manifest
 from weightline.controller.recovery import _settings_in
-from weightline.etcd.lasting import Lasting
+from weightline.etcd.lasting import Lasting, facts_in
 from weightline.etcd.reconciling import reconcile
 from weightline.policy.agent import events
 from weightline.policy.orders import adoption_for, orders_for, wishes_changed
@@ -73,11 +73,14 @@ class Restores:
     def back_up(self) -> list[MirroredRecord]:
         return [record for table in self.catalog.tables.values() for record in table.values()]
 
-    def restore(self, backup: list[MirroredRecord], with_facts: bool = True) -> None:
+    def restore(
+        self, backup: list[MirroredRecord], with_facts: bool = True, awaits_facts: bool = False
+    ) -> None:
         self.generation, self.revision, self.catalog = self.generation + 1, 1, CatalogState()
         for record in backup:
             self.catalog.apply(record)
-        for change in list(reconcile(self.catalog, self.facts if with_facts else Lasting(), None, self.now)):
+        facts = self.facts if with_facts else Lasting()
+        for change in list(reconcile(self.catalog, facts, None, self.now, *[True] * awaits_facts)):
             self.catalog.apply(change)
         self._news.clear()
         self._orders.clear()
@@ -137,4 +140,5 @@ class Restores:
         self.scheduler.committed(self.generation, self.revision, self.now)
         self._due.update(machines_in(transitions, (Machine,)), wishes_changed(self.catalog, transitions))
         settings = dict(_settings_in(transitions, (self.generation, self.revision)))
-        self.facts = self.facts.merged(Lasting(settings=settings))
+        retired = facts_in("", (new for _, new in transitions)).retired
+        self.facts = self.facts.merged(Lasting(settings=settings, retired=retired))

@@ -109,14 +109,22 @@ async def restore_catalog(
         try:
             without = [name for name in query.without.split(",") if name]
             answered = query.answered.split(",") if query.probed or query.answered else None
-            versions, facts, lost_keys = await plan_restore(api.core, received, query.drill, query.take_over)
+            plan = await plan_restore(api.core, received, query.drill, query.take_over)
             await operations.restore(
-                api.core.catalog, received, query.discard, without, answered, facts, lost_keys, query.stopped
+                api.core.catalog,
+                received,
+                query.discard,
+                without,
+                answered,
+                plan.facts,
+                plan.lost_keys,
+                query.stopped,
+                plan.may_lack_facts,
             )
-            api.core.recovery.remember(facts)
+            api.core.recovery.remember(plan.facts)
         finally:
             received.unlink()
-        return await _recover_versions(api, versions)
+        return await _recover_versions(api, plan.versions)
 
     # Once begun, it must not end with the caller's connection.
     return await asyncio.shield(restore())

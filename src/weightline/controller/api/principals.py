@@ -57,7 +57,8 @@ class Principals:
 
     async def look_up(self, secret: str) -> NamedToken | None:
         await self._core.barrier()
-        if (token := self.named(secret)) and self._core.catalog.recovering:
+        may_be_revoked = self._core.catalog.recovering or self._state.deleted_deployments.awaits_facts
+        if (token := self.named(secret)) and may_be_revoked:
             message = (
                 "the catalog was restored, and has yet to learn from the origin which tokens are revoked"
             )

@@ -18,6 +18,7 @@ from weightline.etcd.supervisor.straying import StrayedError, has_strayed
 from weightline.etcd.supervisor.upkeep import make_room
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import CATALOG_FORMAT
+from weightline.records.levels import LEVEL
 from weightline.records.versions import Version
 
 
@@ -53,7 +54,8 @@ async def found(
         lasting = lasting.merged(Lasting(header.cluster, predecessors=header.predecessors))
         header = replace(header, predecessors=lasting.predecessors)
         lost_keys = restoration.lost_keys if restoration else None
-        changes = reconcile(await _read(etcd, lasting), lasting, lost_keys, time())
+        may_lack_facts = bool(restoration and restoration.may_lack_facts) and header.format >= LEVEL
+        changes = reconcile(await _read(etcd, lasting), lasting, lost_keys, time(), may_lack_facts)
         # For a large fleet it takes a second, in which the other replicas must go on hearing this one.
         await _write(etcd, await asyncio.to_thread(list, map(codec.write_of, changes)))
         # No scheduler holds this fence, so none goes on from what it remembers.

@@ -40,7 +40,7 @@ from weightline.policy.agent.prestarts import Prestarts
 from weightline.records.machines import copy_folder
 from weightline.records.orders import Orders
 from weightline.records.pods import COPY_DAMAGED
-from weightline.records.reasons import Code, Reason
+from weightline.records.reasons import ENDED_BEFORE_RESTORE, Code, Reason
 from weightline.records.reports import ALIVE, UP, CopyWork, Holding, Phase
 from weightline.records.starts import Start, State
 
@@ -128,8 +128,12 @@ class Holdings:
             if hold.phase in ALIVE:
                 # A server is stopped only when the orders say so, and never because they omit its start.
                 if start and start.spec != hold.start.spec:
-                    # A catalog that adopts it must not take it for preemptible once it no longer is.
-                    hold.start = replace(hold.start, spec=hold.start.spec.ranked_as(start.spec))
+                    # A catalog that adopts it must not take it for preemptible once it no longer is,
+                    # nor for nobody's because an agent of 0.6.0 launched it.
+                    spec = replace(
+                        hold.start.spec.ranked_as(start.spec), team=start.spec.team or hold.start.spec.team
+                    )
+                    hold.start = replace(hold.start, spec=spec)
                 continue
             if start and start.attempt == hold.start.attempt:
                 hold.start = start
@@ -145,7 +149,11 @@ class Holdings:
                     self._actions_due.add(PrepareServer(start))
             else:
                 cause = "the catalog was restored" if restored else "its machine or agent restarted"
-                restarted = Reason(Code.MACHINE_RESTARTED, f"{cause}, and it is not running")
+                restarted = Reason(
+                    Code.MACHINE_RESTARTED,
+                    f"{cause}, and it is not running",
+                    ENDED_BEFORE_RESTORE if restored else None,
+                )
                 self.holds[name] = Hold(start, Phase.EXITED, reason=self._ended_before.get(name, restarted))
         self.loads.obey(orders)
 

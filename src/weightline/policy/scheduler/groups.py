@@ -20,6 +20,7 @@ from weightline.policy.scheduler.faulty import SERVER_FAULTS
 from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.lifecycle import Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
+from weightline.policy.scheduler.machines import is_unheard
 from weightline.policy.telemetry import holding_of
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, Holding, Phase
@@ -83,7 +84,7 @@ class Groups:
             if members[0].stop_at is None and self._is_out_of_reach(members[0]):
                 self._stop_at_once(members)
             return
-        if odd := next((each for each in members if each.spec.version != replica.spec.version), None):
+        if odd := self._half_reloaded(replica, members):
             roster.doom(self._cache, odd, State.FAILED, _HALF_RELOADED)
             return
         arrived = []
@@ -96,6 +97,16 @@ class Groups:
                 arrived.append((member, held))
         if len(arrived) == len(members):
             (self._place if state is State.QUEUED else self._run)(arrived)
+
+    def _half_reloaded(self, replica: Start, members: Sequence[Start]) -> Start | None:
+        """A member that was adopted with another version, once no hook can bring them together any more."""
+        odd = next((each for each in members if each.spec.version != replica.spec.version), None)
+        settled = [
+            held for held in map(self._holding, members if odd else ()) if held and not held.is_reloading
+        ]
+        return (
+            odd if len(settled) == len(members) and len({held.spec.version for held in settled}) > 1 else None
+        )
 
     def _silence(self, replica: Start, member: Start) -> Reason | None:
         """One that was adopted has most likely run, whatever its record says."""
@@ -166,8 +177,14 @@ class Groups:
         report = machine and cache.report_of(machine)
         if report and not any(h.start_id == unheard.name and h.phase in ALIVE for h in report.holdings):
             return True
-        is_overdue = cache.working_s - self._unsteady[replica.name] >= self._dead_after_s
-        return is_overdue or bool(machine and machine.dead)
+        name = unheard.machine or ""
+        if machine and machine.dead and not is_unheard(self._state, name):
+            return True
+        enrolment = self._state.enrolments.get(name)
+        if enrolment and enrolment.credential is None and not enrolment.is_forgotten:
+            # It cannot speak until it has enrolled again, so its time begins only then.
+            self._unsteady[replica.name] = cache.working_s
+        return cache.working_s - self._unsteady[replica.name] >= self._dead_after_s
 
     def _touch(self, member: Start) -> None:
         self._due[member.replica_id] = None

@@ -113,7 +113,8 @@ class Reloads:
             is_ready = all(held.phase is Phase.READY for held in holdings.values()) and not is_loading
             is_done = all(load and load.step is Step.LOADED for load in loads)
             # After a restore, a server may have been reloaded by orders that the catalog has lost.
-            is_ahead = replica.spec.version not in versions and not replica.is_loading
+            recorded = {each.spec.version for each in (replica, *bookings)}
+            is_ahead = not (recorded <= versions or replica.is_loading)
             if is_ready and len(versions) == 1 and (is_done or is_ahead):
                 self._follow(replica, holdings)
             elif _has_returned(loads[0]) and any(x.reload and x.reload.awaits_head for x in bookings):

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.wait_record import MAX_DELAYS
 from weightline.records.deadlines import DRAIN_DEADLINE
-from weightline.records.reasons import Code, Reason
+from weightline.records.reasons import ENDED_BEFORE_RESTORE, Code, Reason
 from weightline.records.starts import ENDED_STATES, CopySource, Group, Seat, Start, State
 
 _NEAREST_FIRST = [None, *CopySource]
@@ -70,7 +70,7 @@ def give_up_unheard(cache: SchedulerCache, name: str) -> None:
 
 def give_up(cache: SchedulerCache, member: Start) -> None:
     message = f"the catalog was restored, and its server was not found on {member.machine}"
-    cache.end(member, State.LOST, Reason(Code.MACHINE_RESTARTED, message))
+    cache.end(member, State.LOST, Reason(Code.MACHINE_RESTARTED, message, ENDED_BEFORE_RESTORE))
 
 
 def group_of(replica: Start) -> Group:

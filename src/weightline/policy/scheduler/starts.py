@@ -12,6 +12,7 @@ from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.inheritance import cache_to_inherit
 from weightline.policy.scheduler.load import Load
 from weightline.policy.scheduler.wait_record import farthest_source
+from weightline.records.catalog import AWAITING_FACTS
 from weightline.records.levels import require_format
 from weightline.records.machines import Machine
 from weightline.records.pods import POD_RUNTIME
@@ -71,6 +72,8 @@ class Starts:
         """
         if retired := self._cache.retirement(spec):
             return [], retired
+        if self._cache.state.deleted_deployments.awaits_facts:
+            return [], AWAITING_FACTS
         admitted: list[Start] = []
         alike: Assignment | None = None
         while len(admitted) < count:

@@ -7,6 +7,7 @@ from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.retention import refuse_if_spared
 from weightline.policy.sites.places import may_hold, not_allowed, unknown_version
+from weightline.records.catalog import AWAITING_FACTS
 from weightline.records.commands import PurgeVersion, RecordDamage, RetireVersion, SaveVersion, WarmVersion
 from weightline.records.names import version_of
 from weightline.records.parts import part_names
@@ -194,6 +195,8 @@ def refuse_if_retired(cache: SchedulerCache, spec: StartSpec) -> None:
 
 def refuse_under_consent(cache: SchedulerCache, spec: StartSpec, only_by_rule: bool = True) -> None:
     """An operator may retire a version that has starts, but a rule may not."""
+    if cache.state.deleted_deployments.awaits_facts:
+        raise WeightlineError.of(AWAITING_FACTS)
     for consent in cache.state.consents.values():
         if (consent.by_rule or not only_by_rule) and consent.version in map(version_of, spec.versions):
             message = f"the sites are deciding whether to retire {consent.version}; retry in a moment"

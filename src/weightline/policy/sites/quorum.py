@@ -7,6 +7,8 @@ the names of a majority of each bench before. journal/one-set-of-names.md has th
 
 from collections.abc import Collection, Mapping
 
+from msgspec.structs import replace
+
 from weightline.policy.sites.membership import own_site
 from weightline.policy.state import CatalogState
 from weightline.records.sites import Bench, Site
@@ -17,6 +19,12 @@ Heard = Mapping[str, tuple[Bench, ...]]
 
 def seat_of(site: Site) -> str:
     return f"{site.fleet}/{site.name}/{site.tenure}"
+
+
+def seats_apart(sites: Mapping[str, Site]) -> list[str]:
+    """Those from which this site has been removed, the latest last."""
+    own = own_site(sites)
+    return [seat_of(replace(own, tenure=each)) for each in range(own.tenure + own.removed)] if own else []
 
 
 def scopes_of(sites: Mapping[str, Site]) -> tuple[str, ...]:

@@ -212,6 +212,14 @@ def test_a_start_that_preempts_is_pinned_beside_the_loser_and_launched_on_its_gp
     assert scene.agent.servers[winner].start.gpus == (1,)
 
 
+def test_a_server_that_an_older_agent_launched_is_reported_with_the_team_in_its_orders():
+    scene = Scene()
+    start = scene.run(MODEL)
+    scene.change(start, spec=replace(scene.starts[start].spec, team="search"))
+    scene.wait(1)
+    assert scene.holding(start).spec.team == "search"
+
+
 def test_a_running_server_is_reported_as_preemptible_only_while_its_orders_say_so():
     scene = Scene()
     start = scene.run(MODEL, gpus=tuple(range(SPEC.gpus)))

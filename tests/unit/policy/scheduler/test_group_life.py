@@ -8,7 +8,8 @@ from tests.support.policy.queueing import QueueFleet
 from tests.support.policy.scheduling import Fleet, holding, manifest
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
-from weightline.records.machines import Duty
+from weightline.records.loads import MAIN, Load, Step
+from weightline.records.machines import Duty, Enrolment
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 from weightline.records.starts import Start, StartSpec, State
@@ -375,3 +376,44 @@ def test_a_group_is_replaced_but_not_called_failed_while_a_member_may_answer_on_
     fleet.restore(head.machine)
     fleet.run(1)
     assert fleet.latest(replica).state is State.FAILED and fleet.catalog.deployments["chat"].reason is None
+
+
+@pytest.mark.parametrize("is_dead", [True, False])
+def test_an_adopted_group_waits_for_a_machine_that_has_yet_to_enrol_again(is_dead):
+    fleet = deployed(3, 1)
+    (replica,) = serving(fleet)
+    fresh = restored(fleet, members := fleet.catalog.bookings(replica))
+    first, *others = members
+    for each in others:
+        fresh.catalog.apply(replace(fresh.catalog.machines[each.machine], dead=is_dead))
+        fresh.catalog.apply(Enrolment(each.machine, None, released_key="lost", unheard=is_dead))
+    fresh.silent.discard(first.machine)
+    fresh.fail_over(rebuilt=True)
+    turn_up(fresh, first)
+    fresh.run(310)
+    assert fresh.latest(replica).state is State.PLACED
+    fresh.submit(commands.DeclareDead((others[0].machine,)))
+    fresh.run(5)
+    assert fresh.latest(replica).state is State.LOST
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_group_that_is_adopted_during_a_reload_goes_on_once_the_hook_returns(order):
+    fleet = fleet_of(2)
+    replica, _ = group_on(fleet, 2)
+    fleet.run(1)
+    fresh = restored(fleet, members := fleet.catalog.bookings(replica))
+    done = [holding(replace(each, spec=replace(each.spec, version="a:2")), Phase.READY) for each in members]
+    in_hook = replace(
+        holding(members[1], Phase.READY),
+        reason=Reason(Code.NOT_READY, "in its hook", "reloading"),
+        loads=(Load(MAIN, "a:2", 1, Step.LOADING),),
+    )
+    for member, held in [*zip(members, (done[0], in_hook), strict=True)][::order]:
+        fresh.report(member.machine, held)
+        fresh.submit(commands.AdoptServers(member.machine, (held,), ()))
+    fresh.run(25)
+    fresh.report(members[1].machine, done[1])
+    fresh.run(1)
+    assert fresh.latest(replica).state is State.RUNNING
+    assert {each.spec.version for each in fresh.catalog.starts.values()} == {"a:2"}

@@ -30,7 +30,7 @@ def copy_wish(cache: SchedulerCache, replica: Start, wish: Attachment) -> None:
     is_void = not (target.is_start or (deployment and deployment.id <= wish.revision))
     if is_void or wish.revision >= (cache.generation,) or was_detached(cache, name):
         return
-    if known and not known.adopted and known.revision >= wish.revision:
+    if known and not known.adopted and (known.revision, known.serial) >= (wish.revision, wish.serial):
         return
     if known and known.name != name and (known.target.is_start or not known.adopted):
         # A server knows each name once, so that one had been detached by then.

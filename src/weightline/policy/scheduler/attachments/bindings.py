@@ -188,7 +188,8 @@ class Bindings:
             heard.by_key.pop(load.key, None)
         heard.by_key |= {load.key: load for load in new}
         names = dict.fromkeys(state.bindings_on.get(replica.name, ()) if is_first else ())
-        wished = {wish.alias for wish in held.attachments}
+        # Of two wishes that 0.7.0 has written, nothing shows which has the later count.
+        wished = {wish.alias for wish in held.attachments if wish.revision}
         for load in (*gone, *new):
             names[name := binding_name(replica.name, load.name, load.serial)] = None
             is_held = load.name != MAIN and load.step is Step.LOADED and load in after

@@ -24,7 +24,7 @@ from weightline.policy.scheduler.versions import refuse_if_retired
 from weightline.records.attachments import CANNOT_ATTACH, START_ENDED, Attachment, Binding, Stage, Target
 from weightline.records.catalog import Deletion
 from weightline.records.commands import Attach, Detach
-from weightline.records.deployments import Deployment
+from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.limits import MAX_MACHINE_ATTACHMENTS, MAX_SERVER_ATTACHMENTS, MAX_SITE_ATTACHMENTS
 from weightline.records.loads import Ability
 from weightline.records.machines import Machine
@@ -58,6 +58,7 @@ class Attachments:
         self._asks_at_s: dict[str, float] = {}
         cache.listen(Start, self._start_changed)
         cache.listen(Deployment, self._deployment_changed)
+        cache.listen(DeletedDeployments, self._facts_changed)
         cache.listen(Attachment, self._attachment_changed)
         cache.listen(Binding, self._binding_changed)
         cache.end_listeners.append(self._bindings.ended)
@@ -287,6 +288,10 @@ class Attachments:
         if old and not (new and new.id == old.id) and self._leading:
             self._due |= dict.fromkeys(self._state.attachments_of.get(Target(old.name), ()))
 
+    def _facts_changed(self, old: DeletedDeployments | None, new: DeletedDeployments | None) -> None:
+        if old and old.awaits_facts and not (new and new.awaits_facts) and self._leading:
+            self._due |= dict.fromkeys(self._state.attachments)
+
     def _attachment_changed(self, old: Attachment | None, new: Attachment | None) -> None:
         if new and new.kills > (old.kills if old else 0):
             pause_s = min(FIRST_PAUSE_S * max(1, 4 ** min(new.kills - 1, 8) - 1), LONGEST_PAUSE_S)
@@ -295,6 +300,8 @@ class Attachments:
             self._tries_at_s.pop(old.name, None)
         if old and not new:
             self._close(old)
+            if self._leading and old.name in self._state.bindings_of:
+                self._due[old.name] = None
 
     def _binding_changed(self, old: Binding | None, new: Binding | None) -> None:
         if old and old.is_arriving:

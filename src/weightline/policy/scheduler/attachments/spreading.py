@@ -56,6 +56,8 @@ class Spreading:
 
     def advance(self, may_try: bool) -> bool:
         """Says whether it has all the replicas that it could want. `may_try` counts until it is proven."""
+        if self._state.deleted_deployments.awaits_facts:
+            return False
         for binding in list(self._state.bindings_of.get(self._wish.name, {}).values()):
             if self._state.starts[binding.start].state in _LAUNCHED:
                 self._sort(binding)

@@ -240,7 +240,9 @@ class Deployments:
         if known is None or known.spec != spec:
             spec = starts.resolve(spec)
             refuse_unused(cache.state, spec, known.spec.with_versions if known else ())
-        spec = spec.ranked_as(known.spec) if known else spec
+        if known:
+            ranking.refuse_for_old_agents(cache, known, spec)
+            spec = spec.ranked_as(known.spec)
         if command.reload if isinstance(command, SetDeployment) else command.changes.reload is True:
             reloading.refuse_impossible(cache, known, replace(asked, spec=spec))
         deployment = ranking.ranked_as(

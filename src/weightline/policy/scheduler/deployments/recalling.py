@@ -29,4 +29,5 @@ def with_recalled(state: CatalogState, recall: RecallDeployments) -> DeletedDepl
     latest = sorted(stones.items(), key=lambda each: (each[1].at, each[0]))[-DELETIONS_KEPT:]
     changes = {*known.changed_at.items(), *recall.changed.items()}
     lacking = sorted((at, name) for name, at in changes if name not in state.deployments)[-DELETIONS_KEPT:]
+    known = replace(known, awaits_facts=known.awaits_facts and not recall.is_last)
     return replace(known, tombstones=dict(latest), changed_at={name: at for at, name in lacking})

@@ -53,7 +53,8 @@ class Reloading:
 
     def _choose_for(self, spec: StartSpec, count: int, candidates: list[Start]) -> None:
         census = self._census
-        if count > 0 and not self._context.cache.retirement(spec):
+        cache = self._context.cache
+        if count > 0 and not (cache.retirement(spec) or cache.state.deleted_deployments.awaits_facts):
             able = [s for s in candidates if s.name not in census.moving and self._can_move(s, spec)]
             able.sort(key=lambda s: (not s.has_turn, not census.must_go(s), s.reload is None, s.name))
             census.moving |= {start.name: spec for start in able[:count]}
