@@ -120,7 +120,7 @@ class Preemptions:
         losers = self._state.holders_of_awaited(winner)
         if not losers:
             self._cache.write(replace(winner, gpus=winner.awaited_gpus, awaited_gpus=()))
-        elif staying := [loser for loser in losers if not _will_go(loser, winner)]:
+        elif staying := [loser for loser in losers if not _will_go(self._state, loser, winner)]:
             if self._starts.move(winner, _OUTRANKED) and any(_shuts_out(each, winner) for each in staying):
                 self._starts.unassign(winner, Reason(Code.NO_CAPACITY, _OUTRANKED))
         elif not self._move_to_free_gpus(winner):
@@ -176,7 +176,9 @@ class Preemptions:
         replica = winner.replica_id
         if replica not in self._ready_in:
             members, losers = self._state.fellows(winner), _losers_to(self._state, winner)
-            can_run = len(members) == (winner.spec.machines or 1) and all(_will_go(s, winner) for s in losers)
+            can_run = len(members) == (winner.spec.machines or 1) and all(
+                _will_go(self._state, s, winner) for s in losers
+            )
             waits = [*map(self._pinned_in_s, members), *map(self._drain_left_s, losers)]
             self._ready_in[replica] = max(waits) if can_run else math.inf
         return self._ready_in[replica]
@@ -216,7 +218,10 @@ class Preemptions:
             self._due[new.machine] = self._changed[new.machine] = None
 
 
-def _will_go(loser: Start, winner: Start) -> bool:
+def _will_go(state: CatalogState, loser: Start, winner: Start) -> bool:
+    machine = state.machines.get(loser.machine or "")
+    if loser.serves_an_outside_server(machine.spec.default_runtime if machine else None):
+        return False
     return loser.spec.gives_way_to(winner.spec) and not (loser.reason and loser.reason.cause == UNKILLABLE)
 
 

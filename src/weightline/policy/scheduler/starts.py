@@ -18,7 +18,7 @@ from weightline.records.machines import Machine
 from weightline.records.pods import POD_RUNTIME
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.sites import Site
-from weightline.records.starts import Owner, Start, StartSpec, State, start_id
+from weightline.records.starts import PIN_RUNTIMES, Owner, Start, StartSpec, State, start_id
 from weightline.records.teams import team_asking
 
 MAX_DECISIONS = 4
@@ -45,6 +45,9 @@ class Starts:
     def resolve(self, spec: StartSpec) -> StartSpec:
         if spec.runtime == POD_RUNTIME:
             raise WeightlineError(Code.BAD_REQUEST, f"the runtime {POD_RUNTIME} is only for Kubernetes Pods")
+        if spec.preemptible and spec.runtime in PIN_RUNTIMES:
+            message = f"a `{spec.runtime}` start cannot be preemptible, as only its owner can stop its server"
+            raise WeightlineError(Code.BAD_REQUEST, message)
         version, *_ = map(self._cache.version, spec.whole.versions)
         spec = spec.with_defaults(version.gpus, version.terms.machines)
         if spec.machine and (size := spec.machines or 1) > 1:

@@ -1,9 +1,13 @@
 """Nothing gives way beside free GPUs, and otherwise the fewest starts of the lowest priorities do."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.policy.deployments import change, run_until
 from tests.support.policy.queueing import QueueFleet
+from weightline.records import commands
+from weightline.records.deployments import DeploymentChanges
+from weightline.records.reasons import Code
 from weightline.records.starts import StartSpec, State
 
 BATCH = {"priority": -1, "preemptible": True}
@@ -83,3 +87,19 @@ def test_the_wait_for_a_loser_that_has_gone_is_no_stall():
     fleet.slow_to_end.clear()
     fleet.run(2)
     assert fleet.latest(winner).is_serving
+
+
+@pytest.mark.parametrize("runtime", ["pin", "pin-direct"])
+def test_a_pin_never_gives_way_and_cannot_be_told_to(runtime):
+    fleet = QueueFleet(0)
+    fleet.spec = replace(fleet.spec, runtimes={runtime: ()}, default_runtime=runtime)
+    fleet.join("m0")
+    fleet.ask("a:1", **BATCH)
+    fleet.run(2)
+    assert fleet.ask("b:1")[0].state is State.REFUSED
+    fleet.deploy("chat", StartSpec("a:1", runtime=runtime), 0)
+    for command in (
+        commands.CreateStarts("key", StartSpec("a:1", runtime=runtime, **BATCH), 1),
+        commands.ChangeDeployment("chat", DeploymentChanges(preemptible=True)),
+    ):
+        assert fleet.submit(command).refusal.code is Code.BAD_REQUEST

@@ -170,10 +170,12 @@ class Yielding:
         return {
             gpu: starts
             for gpu, starts in users.items()
-            if gpu < host.spec.gpus and all(map(self._can_go, starts))
+            if gpu < host.spec.gpus and all(self._can_go(start, host) for start in starts)
         }
 
-    def _can_go(self, start: Start) -> bool:
+    def _can_go(self, start: Start, host: MachineEntry) -> bool:
+        if start.serves_an_outside_server(host.spec.default_runtime):
+            return False
         # A deployment may have ceased to be preemptible since the backup.
         if (deployment := self._state.deployments.get(start.deployment or "")) and deployment.restored:
             return False
