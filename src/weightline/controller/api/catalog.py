@@ -69,7 +69,7 @@ async def back_up_catalog(api: Api, request: web.Request) -> web.StreamResponse:
     await api.catch_up()
     is_own_client = request.headers.get("User-Agent", "").startswith("weightline (")
     blocks = await operations.back_up(
-        api.core.catalog, is_own_client and views.ANY_FORMAT_HEADER not in request.headers
+        api.core.catalog, is_own_client and not request.headers.get(views.ANY_FORMAT_HEADER)
     )
     response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
     await response.prepare(request)
