@@ -2,14 +2,17 @@
 
 import time
 from collections.abc import Callable
+from math import inf
 from operator import attrgetter
 
 from weightline.client.tracker import PATIENCE_S
-from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING
+from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, NO_SOURCE
 from weightline.records.reasons import PASSING, Code, WeightlineError
 from weightline.records.views import DeploymentView
 
 POLL_S = 0.25
+NO_SOURCE_S = 15.0
+"""Machines try again sooner than this, so a reason from before a repair has gone by then."""
 
 _release = attrgetter("version", "gpus", "runtime", "params", "labels", "with_versions")
 
@@ -27,6 +30,7 @@ def wait_until_settled(
     """
     latest, has_failed = asked, False
     past_failure_at: float | None = None
+    lost_at = inf
     began = read_at = time.monotonic()
     while True:
         if _release(latest) != _release(asked):
@@ -34,7 +38,9 @@ def wait_until_settled(
             raise WeightlineError(Code.CONFLICT, message)
         if latest.settled:
             return latest
-        if latest.reason and (latest.halted or has_failed):
+        is_lost = latest.reason is not None and latest.reason.cause == NO_SOURCE
+        lost_at = min(lost_at, read_at) if is_lost else lost_at
+        if latest.reason and (latest.halted or has_failed or (is_lost and read_at >= lost_at + NO_SOURCE_S)):
             raise WeightlineError.of(latest.reason)
         on_poll(latest)
         if timeout_s is not None and time.monotonic() - began >= timeout_s:

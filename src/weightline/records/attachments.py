@@ -43,7 +43,7 @@ class Attachment(Data, tag="attachment"):
     kills: int = 0
     """How many servers in a row have ended over it."""
     reason: Reason | None = None
-    """How the last of those did."""
+    """How the last of those did, or else why a server refused to change to it."""
     adopted: bool = False
     """The catalog had lost it, so `replicas` is how many servers were found with it."""
     trusted: bool = False

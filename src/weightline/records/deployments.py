@@ -12,6 +12,8 @@ from weightline.records.starts import StartSpec
 
 T = TypeVar("T")
 
+NO_SOURCE = "no_source"
+"""The origin has lost a file of the release, and no machine can give it."""
 UNPLACEABLE = "unplaceable"
 """The cause in a deployment's reason while no machine of the fleet could ever run its release."""
 KEEPS_FAILING = "keeps_failing"

@@ -1,6 +1,6 @@
 """What a server meets, and what becomes of it, while the disk beneath its locked pages is being read."""
 
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -97,3 +97,23 @@ def test_a_server_stands_still_once_its_agent_and_both_lockers_are_killed(machin
     eventually(lambda: server.status() == "stopped")
     machine.cluster.fault("resume", "m0")
     assert server.status() == "stopped"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the pause comes after the lock has gone")
+def test_a_server_meets_no_rot_before_its_keeper_hears_that_both_lockers_are_gone(machine):
+    right = machine.make_resident("m:1")
+    machine.rot("m:1")
+    (start,) = run_replicas(machine.cluster, "m:1", runtime="reader")
+    (server,) = marked(START_VARIABLE, start.id)
+    lockers = [machine.mapper(name) for name in (PROCESS_NAME, TWIN_NAME)]
+    with ExitStack() as late:
+        for process in (lockers[0].parent(), server.parent()):  # This draws out the moment.
+            process.suspend()
+            late.callback(process.resume)
+            eventually(lambda process=process: process.status() == "stopped")
+        for locker in lockers:
+            locker.kill()
+        eventually(lambda: all(each.status() == "zombie" and each.num_threads() == 1 for each in lockers))
+        for _ in range(20):
+            machine.press(lockers[0], "m:1")
+            assert machine.ask(start) == right

@@ -1,11 +1,13 @@
 """Waiting for a deployment that still shows a crash loop, as it does for ten minutes after the last one."""
 
 from collections.abc import Iterator
+from itertools import count
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from weightline.client import rolls
 from weightline.client.calls import Client
 from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -48,3 +50,11 @@ def test_replicas_that_kept_failing_before_the_wait_do_not():
 def test_replicas_that_go_on_failing_do():
     with pytest.raises(WeightlineError, match="keep failing"):
         wait(40, 101, asked=FAILING)
+
+
+def test_a_release_whose_files_are_lost_fails_the_wait_unless_that_soon_passes(monkeypatch):
+    lost = replace(ASKED, reason=Reason(Code.ORIGIN_CHANGED, "the origin has lost a file", "no_source"))
+    monkeypatch.setattr(rolls, "time", SimpleNamespace(monotonic=count().__next__, sleep=lambda _: None))
+    assert wait(40, 40, asked=lost).settled
+    with pytest.raises(WeightlineError, match="lost a file"):
+        wait(*[40] * 30, asked=lost)

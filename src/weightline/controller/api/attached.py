@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from weightline.policy.state import CatalogState, Transition
 from weightline.records.attachment_views import AttachmentView
 from weightline.records.attachments import Binding, Stage, Target
+from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, UNPLACEABLE
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, State
 from weightline.records.views import AttachedView, AttachmentState
@@ -90,6 +91,14 @@ def summary(state: CatalogState, target: Target, alias: str, able: int | None = 
         word, reason = AttachmentState.ATTACHED, None
     elif failure and (wish.kills or not any(each.stage is Stage.LOADING for each in arriving)):
         word, reason = AttachmentState.FAILED, failure
+    elif (stuck := _why_no_replica(state, target)) and stuck.cause in (
+        KEEPS_FAILING,
+        CRASH_LOOP,
+        UNPLACEABLE,
+    ):
+        word, reason = AttachmentState.FAILED, stuck
+    elif stuck:
+        word, reason = AttachmentState.ATTACHING, stuck
     else:
         word = AttachmentState.ATTACHING
         reason = failure or _first_reason(state, arriving or current) or (None if arriving else _NO_REPLICA)
@@ -101,6 +110,13 @@ _NO_REPLICA = Reason(Code.NO_CAPACITY, "it waits for a replica that is launched 
 _SUSPECTED = Reason(
     Code.STALLED, "a server ended soon after it was given it, so one replica tries it first", "on_trial"
 )
+
+
+def _why_no_replica(state: CatalogState, target: Target) -> Reason | None:
+    deployment = None if target.is_start else state.deployments.get(target.name)
+    if not (deployment and (why := deployment.reason)) or any(state.replicas_of(target)):
+        return None
+    return Reason(why.code, f"{target} has no replica to load it: {why.message}", why.cause or "no_replica")
 
 
 def count_able(state: CatalogState, target: Target) -> int:

@@ -27,6 +27,8 @@ from weightline.records.starts import Reloaded, Start, StartSpec
 
 GIVE_UP_AFTER_S = 10.0
 """A replica whose reload cannot go on for so long tries again, or is replaced if its machine is the cause."""
+RESTAGE_S = 10.0
+"""A replica whose release is superseded during its turn keeps that for so long, while it fetches the next."""
 _OF_THE_MACHINE = (Code.NO_DISK_SPACE, Code.MODEL_TOO_LARGE, Code.DISK_ERROR, Code.BAD_REQUEST)
 """The last is for a server that was launched before its runtime had the hook."""
 
@@ -41,6 +43,7 @@ class Reloads:
         self._draining_since: dict[str, float] = {}
         """By replica. It is infinite until the turn is committed, since no router can know of it before."""
         self._drained: set[str] = set()
+        self._restaged_s: dict[str, float] = {}
         self._stuck_since: dict[str, float] = {}
         self._hindrances: dict[str, Reason] = {}
         cache.listen_unless_plain(self._changed)
@@ -50,11 +53,14 @@ class Reloads:
     def stage(self, replica: Start, spec: StartSpec) -> Start:
         terms = self._state.versions[spec.version].terms
         serial = max(int(self._cache.now * 1000), replica.reload.serial if replica.reload else 0)
+        if replica.has_turn and self.is_staged(replica):
+            self._restaged_s[replica.name] = self._cache.working_s
         return self._order(
             replica,
             lambda each: Wanted(
                 MAIN, (spec.for_rank(each.rank, terms) if each.member else spec).copy, serial + 1, Goal.STAGED
             ),
+            self.keeps_turn(replica),
         )
 
     def withdraw(self, replica: Start) -> Start:
@@ -162,6 +168,10 @@ class Reloads:
 
     # Time
 
+    def keeps_turn(self, replica: Start) -> bool:
+        """Otherwise releases that come faster than a drain would reach nobody."""
+        return self._cache.working_s < self._restaged_s.get(replica.name, -math.inf) + RESTAGE_S
+
     def has_drained(self, replica: Start) -> bool:
         return replica.name in self._drained
 
@@ -202,8 +212,10 @@ class Reloads:
     def _changed(self, old: Start | None, new: Start | None) -> None:
         is_timed = old and (old.reload or self._stuck_since)
         if old and is_timed and not (new and (new.reload, new.has_turn) == (old.reload, old.has_turn)):
-            self._draining_since.pop(old.name, None)
-            self._drained.discard(old.name)
+            if not (new and new.has_turn) or new.is_loading:
+                self._draining_since.pop(old.name, None)
+                self._drained.discard(old.name)
+                self._restaged_s.pop(old.name, None)
             self._hindrances.pop(old.name, None)
             self._stuck_since.pop(old.name, None)
         if new and new.has_turn and not (new.member or new.is_loading or new.name in self._drained):

@@ -72,6 +72,22 @@ def test_none_runs_on_a_copy_that_was_damaged_since(silently):
     assert scene.agent.launches == [name] and scene.holding(name).reason.code is Code.DISK_ERROR
 
 
+@pytest.mark.parametrize("is_rotten", [False, True])
+def test_a_direct_reader_runs_again_as_soon_as_its_disk_has_been_read_and_found_right(is_rotten):
+    scene = Scene()
+    scene.custody = CustodyOrders()
+    name = scene.queue(manifest_of("a:1", a=200 * MB), (0,), runtime="direct")
+    scene.settle()
+    scene.place(name)
+    scene.settle()
+    scene.change(name, state=State.RUNNING, deployment="chat", endpoint="m0:15001")
+    if is_rotten:
+        scene.agent.rot_beneath("a")
+    scene.agent.end_server(name)
+    tick(scene, 2)
+    assert scene.agent.launches == [name] * (1 if is_rotten else 2)
+
+
 @pytest.mark.parametrize(
     "fields",
     [

@@ -240,7 +240,16 @@ def test_it_belongs_to_its_release_and_is_refused_where_it_could_only_restart():
     assert offered(fleet) == ["a:3"] * 2 and not set(before) & set(ids(fleet))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each release calls off the turn of the last")
+def test_a_replica_returns_to_the_endpoints_if_the_release_that_took_over_its_turn_is_slow_to_come():
+    fleet, _ = serving(3, 3, drain_s=5)
+    change(fleet, version="a:2", reload=True)
+    assert finish(fleet, 3) == 2
+    fleet.hinders = lambda _: Reason(Code.ORIGIN_CHANGED, "the origin has lost a file")
+    change(fleet, version="a:3", reload=True)
+    fleet.run(15)
+    assert (offered(fleet), chat(fleet).reason.cause) == (["a:1"] * 3, "no_source") and not fleet.hooks_run
+
+
 def test_releases_that_come_faster_than_a_drain_reach_some_replica():
     fleet, _ = serving(3, 3, drain_s=5)
     for tag in range(2, 20):

@@ -14,7 +14,16 @@ from weightline.policy.telemetry import holding_of
 from weightline.records.attachments import CANNOT_ATTACH, Attachment, Binding, Stage, binding_name
 from weightline.records.catalog import Deletion
 from weightline.records.levels import LEVEL
-from weightline.records.loads import HOOK_FAILED, HOOK_MISSED, MAIN, Ability, Load, LoadKey, Step
+from weightline.records.loads import (
+    HOOK_FAILED,
+    HOOK_MISSED,
+    HOOK_REFUSED,
+    MAIN,
+    Ability,
+    Load,
+    LoadKey,
+    Step,
+)
 from weightline.records.machines import Machine
 from weightline.records.names import part_of, version_of
 from weightline.records.reasons import Code, Reason
@@ -226,6 +235,8 @@ class Bindings:
             reason = gone[0].reason or Reason(Code.STALLED, "its machine gave it up")
             if _has_ended_its_server(gone[0]):
                 self.trials.convict(binding, reason)
+            elif reason.cause == HOOK_REFUSED:
+                self._note_refused_change(binding, reason)
             self._follow(self.move(binding, Stage.DETACHING, reason))
         elif all(load.step is Step.LOADED for load in loads):
             if not binding.is_loaded:
@@ -242,6 +253,16 @@ class Bindings:
                 self._write(replace(binding, reason=why))
             if stage is Stage.STAGING and self.is_staged(binding):
                 self._on_staged(binding)
+
+    def _note_refused_change(self, binding: Binding, reason: Reason) -> None:
+        """No further replica then gives up the old version, even once this one has gone."""
+        wish, others = (
+            self.trials.attachment_of(binding),
+            self._state.bindings_of[binding.attachment].values(),
+        )
+        is_first = wish is not None and not (wish.proven or wish.reason)
+        if wish and is_first and any(x.stage is Stage.ATTACHED and x.version != wish.version for x in others):
+            self._cache.write(replace(wish, reason=reason))
 
     def _adopt(self, replica: Start, load: Load, has_wish: bool) -> None:
         """Records a load that the catalog has lost. It is detached unless its request was lost too."""

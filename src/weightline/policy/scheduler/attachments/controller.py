@@ -1,8 +1,9 @@
 """Applies the commands on attachments, and gives each a pass when it needs one."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import islice
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -54,8 +55,15 @@ class Attachments:
         """The deployments in which a replica has come to serve."""
         self._arriving: dict[str, dict[str, str]] = {}
         """By attachment and binding, the replicas that have yet to load it."""
+        self._failures: Counter[str] = Counter()
+        """By attachment, how many of its bindings have failed."""
         self._tries_at_s: dict[str, float] = {}
         self._asks_at_s: dict[str, float] = {}
+        self._asked: defaultdict[Target, Counter[int | None]] = defaultdict(Counter)
+        """How many attachments each target has, by their `replicas`."""
+        self._failures.update(each.attachment for each in cache.state.bindings.values() if each.has_failed)
+        for wish in cache.state.attachments.values():
+            self._asked[wish.target][wish.replicas] += 1
         cache.listen(Start, self._start_changed)
         cache.listen(Deployment, self._deployment_changed)
         cache.listen(DeletedDeployments, self._facts_changed)
@@ -92,6 +100,7 @@ class Attachments:
         if known is None:
             self._check_name(target, alias)
             self._check_room(command)
+        self._check_total(command, known)
         if known is None or known.version != command.version:
             known = Attachment(name, target, alias, command.version, self._bindings.next_serial())
         # Asking again tries again at once.
@@ -123,6 +132,27 @@ class Attachments:
             self._moves.replicas[replica.name] = self._cache.working_s
             self._due |= {binding.attachment: None for binding in self._movable(replica)}
         return self._is_handed_over(replica)
+
+    def has_what_others_cannot_get(self, replica: Start) -> bool:
+        """It serves a name in its earlier version, and no server has loaded the new one."""
+        return any(
+            binding.stage is Stage.ATTACHED and binding.version != wish.version and not wish.proven
+            for binding in self._state.bindings_on.get(replica.name, {}).values()
+            if (wish := self._state.attachments.get(binding.attachment))
+        )
+
+    def refuse_dropping(self, deployment: str, runtime: str | None) -> None:
+        """Refuses a roll to a runtime that could take none of the deployment's attachments."""
+        if not (asked := self._state.attachments_of.get(Target(deployment))):
+            return
+        machines = (each.spec for each in self._state.machines.values() if not each.dead)
+        defining = [each for each in machines if (runtime or each.default_runtime) in each.runtimes]
+        if defining and not any(each.can(Ability.ATTACH, runtime) for each in defining):
+            name, alias = runtime or defining[0].default_runtime, next(iter(asked.values())).alias
+            message = (
+                f"the runtime {name} has no `on_attach`, so no replica would serve {alias}; detach it first"
+            )
+            raise WeightlineError(Code.CONFLICT, message, CANNOT_ATTACH)
 
     def is_handing_over(self, replica: Start) -> bool:
         return replica.name in self._moves.replicas
@@ -201,9 +231,19 @@ class Attachments:
         own = state.bindings_on.get(replica.name, {}).values()
         names = {binding.attachment for binding in own if binding.stage is Stage.ATTACHED}
         arriving = (id for name in names for id in self._arriving.get(name, {}).values() if id not in leaving)
-        return names.isdisjoint(self._due) and not any(
-            other.is_serving for other in filter(None, map(state.starts.get, arriving))
-        )
+        is_awaited = any(other.is_serving for other in filter(None, map(state.starts.get, arriving)))
+        return names.isdisjoint(self._due) and not (is_awaited or any(map(self._awaits_a_retry, names)))
+
+    def _awaits_a_retry(self, name: str) -> bool:
+        """Whether the replicas that stay have only failed to load it so far."""
+        has_failed = False
+        for binding in self._state.bindings_of[name].values() if name in self._failures else ():
+            other = self._state.starts.get(binding.start)
+            if other and other.is_serving and other.name not in self._moves.replicas:
+                if binding.stage is Stage.ATTACHED:
+                    return False
+                has_failed |= binding.has_failed
+        return has_failed
 
     def _even_out(self, deployment: str) -> None:
         """The first replica to serve gets every attachment, so it gives some up as others follow."""
@@ -251,8 +291,8 @@ class Attachments:
         counts = [len(state.bindings_on.get(each.name, ())) for each in state.replicas_of(target)]
         full = [has_full_machine(state, each) for each in state.replicas_of(target)]
         taken = (min if command.replicas else max)(counts, default=0)
-        if max(taken, target.is_start * len(state.attachments_of.get(target, ()))) >= MAX_SERVER_ATTACHMENTS:
-            message = f"{target} has no room for it: a server takes {MAX_SERVER_ATTACHMENTS:,} attachments"
+        if taken >= MAX_SERVER_ATTACHMENTS:
+            message = _is_full(target)
         elif any(full) and (all(full) or not command.replicas):
             message = f"{target} has no room for it: a machine takes {MAX_MACHINE_ATTACHMENTS:,} attachments"
         elif max(len(state.attachments), len(state.bindings)) >= MAX_SITE_ATTACHMENTS:
@@ -260,6 +300,20 @@ class Attachments:
         else:
             return
         raise WeightlineError(Code.NO_CAPACITY, message, "too_many_attachments")
+
+    def _check_total(self, command: Attach, known: Attachment | None) -> None:
+        """What is asked must fit the count, or one replica, also while no replica has been launched."""
+        target = command.target
+        size = 1 if target.is_start else max(1, self._state.deployments[target.name].replicas)
+
+        def places(replicas: int | None) -> int:
+            return min(replicas or size, size)
+
+        asked = self._asked.get(target, Counter())
+        more = places(command.replicas) - (places(known.replicas) if known else 0)
+        taken = sum(places(replicas) * count for replicas, count in asked.items())
+        if more > 0 and taken + more > MAX_SERVER_ATTACHMENTS * size:
+            raise WeightlineError(Code.NO_CAPACITY, _is_full(target), "too_many_attachments")
 
     def _touch(self, binding: Binding) -> None:
         if self._leading:
@@ -293,6 +347,12 @@ class Attachments:
             self._due |= dict.fromkeys(self._state.attachments)
 
     def _attachment_changed(self, old: Attachment | None, new: Attachment | None) -> None:
+        if old:
+            _count_down(self._asked[old.target], old.replicas)
+            if not self._asked[old.target]:
+                del self._asked[old.target]
+        if new:
+            self._asked[new.target][new.replicas] += 1
         if new and new.kills > (old.kills if old else 0):
             pause_s = min(FIRST_PAUSE_S * max(1, 4 ** min(new.kills - 1, 8) - 1), LONGEST_PAUSE_S)
             self._tries_at_s[new.name] = self._cache.working_s + pause_s
@@ -304,6 +364,10 @@ class Attachments:
                 self._due[old.name] = None
 
     def _binding_changed(self, old: Binding | None, new: Binding | None) -> None:
+        if old and old.has_failed:
+            _count_down(self._failures, old.attachment)
+        if new and new.has_failed:
+            self._failures[new.attachment] += 1
         if old and old.is_arriving:
             del self._arriving[old.attachment][old.name]
             if not self._arriving[old.attachment]:
@@ -321,3 +385,13 @@ class Attachments:
             was_full = len(self._state.bindings_on.get(old.start, ())) == MAX_SERVER_ATTACHMENTS - 1
             if was_full and self._leading and (replica := self._state.starts.get(old.start)):
                 self._offer(replica)
+
+
+def _is_full(target: Target) -> str:
+    return f"{target} has no room for it: a server takes {MAX_SERVER_ATTACHMENTS:,} attachments"
+
+
+def _count_down(counts: Counter[Any], key: object) -> None:
+    counts[key] -= 1
+    if counts[key] <= 0:
+        del counts[key]

@@ -129,9 +129,9 @@ class Spreading:
         staying = (state.starts[id] for id in held if id not in shed and id not in moves.replicas)
         keepers = [each for each in staying if each.is_serving or self._bindings.is_in_hook(held[each.name])]
         keepers = [each for each in keepers if not self._sparing.spares(each)]
-        keepers.sort(key=lambda each: (not self._has_it(each.name), held[each.name].serial))
+        keepers.sort(key=lambda each: (self._distance(each.name), held[each.name].serial))
         if (lack := wanted - len(keepers) - max(0, len(self._failed) - SPARE_TRIES)) <= 0:
-            return keepers[:wanted]
+            return self._with_a_free_try(keepers, wanted)[:wanted]
         able, holders = self._with_room(), state.holding_any(self._wish.version)
         crowded = crowded_above([self._count(each) for each in able])
 
@@ -149,6 +149,26 @@ class Spreading:
         others = (each for each in able if each.name not in kept and each.name not in moves.replicas)
         return keepers + nsmallest(lack, others, key=rank)
 
+    def _distance(self, id: str) -> int:
+        """Those that have come furthest from the old version to the new go first."""
+        if self._has_it(id):
+            return 2 + (id not in self._current) if id in self._outdated else 0
+        return 1 if self._outdated and self._current[id].stage is Stage.LOADING else 4
+
+    def _with_a_free_try(self, keepers: list[Start], wanted: int) -> list[Start]:
+        """A version that has loaded nowhere is tried again where that costs no replica the old one."""
+        outdated = self._outdated
+        is_first_try = not (self._failed or self._paused_s or self._current.keys() - outdated.keys())
+        if self._wish.proven or not outdated or is_first_try:
+            return keepers
+        free = [each for each in keepers if each.name not in outdated] or [
+            each
+            for each in (self._with_room() if len(self._failed) <= SPARE_TRIES else ())
+            if each.is_serving and each.name not in outdated and each.name not in self._moves.replicas
+            if not (inability(self._cache, each) or self._sparing.spares(each))
+        ]
+        return [free[0], *(each for each in keepers if each.name != free[0].name)] if free else keepers
+
     def _load(self, chosen: list[Start], may_try: bool) -> None:
         """Lets hooks run. A group waits for all its copies, and a change of version for the new copy."""
         current, outdated = self._current, self._outdated
@@ -161,6 +181,7 @@ class Spreading:
             bool(each.reason and each.reason.cause == HOOK_REFUSED) for each in self._failed.values()
         )
         swaps = max(1, len(serving) // SWAPPED_SHARE) - (len(serving) - having) - refusals
+        swaps = 0 if self._wish.reason and self._wish.reason.cause == HOOK_REFUSED else swaps
         for replica in sorted(chosen, key=lambda each: each.name in outdated) if outdated else chosen:
             binding, old = current[replica.name], outdated.get(replica.name)
             others = having - bool(old and replica.is_serving)
@@ -200,6 +221,7 @@ class Spreading:
 
     def _trim(self, chosen: set[str]) -> None:
         are_ready = all(self._has_it(id) and self._state.starts[id].is_serving for id in chosen)
+        are_ready = are_ready and (self._wish.proven or not self._outdated)
         for binding in (*self._current.values(), *self._outdated.values(), *self._failed.values()):
             is_pending = binding.stage in (Stage.STAGING, Stage.LOADING)
             if (

@@ -263,7 +263,8 @@ class Census:
             # Of unreachable ones, only the catalog's last word is known.
             doubts = start.state is not State.RUNNING, start.reason is not None
             outdated = start.name in self._health.outdated
-            worth[start.name] = self.condition(start), doubts, outdated, crowds, start.name
+            is_plain = not self._attachments.has_what_others_cannot_get(start)
+            worth[start.name] = self.condition(start), doubts, is_plain, outdated, crowds, start.name
         return sorted(self.current, key=lambda start: worth[start.name])
 
     def _examine(self, start: Start) -> Condition:

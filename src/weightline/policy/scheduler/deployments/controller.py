@@ -243,6 +243,12 @@ class Deployments:
         if known:
             ranking.refuse_for_old_agents(cache, known, spec)
             spec = spec.ranked_as(known.spec)
+        if (
+            known
+            and known.spec.runtime != spec.runtime
+            and not (isinstance(command, ChangeDeployment) and command.move)
+        ):
+            self._context.attachments.refuse_dropping(name, spec.runtime)
         if command.reload if isinstance(command, SetDeployment) else command.changes.reload is True:
             reloading.refuse_impossible(cache, known, replace(asked, spec=spec))
         deployment = ranking.ranked_as(

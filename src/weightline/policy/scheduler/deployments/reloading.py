@@ -7,7 +7,7 @@ none is started for it, and it is not stopped. Every other replica is left to th
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments.census import Census, Condition
 from weightline.policy.scheduler.deployments.context import Context
-from weightline.records.deployments import Deployment, Desired
+from weightline.records.deployments import NO_SOURCE, Deployment, Desired
 from weightline.records.loads import Ability, Goal
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
@@ -110,13 +110,13 @@ class Reloading:
                 and start.reload is not None
                 and start.reload.version == version
                 and version not in paused
-                and reloads.is_staged(start)
+                and (reloads.is_staged(start) or reloads.keeps_turn(start))
             )
             spare -= goes or (start.has_turn and not is_fit)
             if goes and not attachments.may_stop(start):
                 continue
             has_drained = reloads.has_drained(start) or not limits.drain_s
-            if goes and has_drained and attachments.may_reload(start.name):
+            if goes and has_drained and reloads.is_staged(start) and attachments.may_reload(start.name):
                 if self._may_write(start):
                     reloads.load(start)
             elif goes != start.has_turn and self._may_write(start):
@@ -130,7 +130,7 @@ class Reloading:
             return None
         start, first = found[0]
         message = f"{len(found)} of its replicas wait for the release, as {start.name} does: {first.message}"
-        return Reason(first.code, message, first.cause)
+        return Reason(first.code, message, NO_SOURCE if first.code is Code.ORIGIN_CHANGED else first.cause)
 
 
 def refuse_impossible(cache: SchedulerCache, known: Deployment | None, asked: Desired) -> None:

@@ -1,0 +1,13 @@
+# A deployment without replicas accepted more attachments than a server takes
+
+**Found by.** An independent test of the catalog's limits, by a model.
+
+**How it showed.** 3,000 were accepted at a count of 0, and 2,000 then found no room.
+
+**Cause.** Only what launched replicas held was counted.
+
+**Fix.** What has been asked of a target must also fit its count, or one replica. That is checked too when an attachment is to go on more replicas.
+
+**Test.** `test_a_deployment_without_replicas_takes_no_more_than_a_server_could`.
+
+**Cost.** Raise the count before you attach more than one server takes.
