@@ -4,6 +4,9 @@ from weightline.records.base import Data
 from weightline.records.manifests import FileEntry
 from weightline.records.plans import Peer, StripeState
 
+LOST_AT_ORIGIN, ORIGIN_UNREAD = "lost_at_origin", "origin_unread"
+"""The causes for which a gateway gives up reading the origin for a guest."""
+
 
 class Outlet(Data, array_like=True):
     """A way out of a site."""
@@ -60,6 +63,8 @@ class Visit(Data, tag="visit"):
     """That of the `Outlet`."""
     calling: bool = False
     """It comes to send."""
+    origin_failed: bool = False
+    """The gateway adds this, if it has lately been unable to read the version at the origin."""
 
 
 class Passage(Data):

@@ -1,6 +1,7 @@
 """Proofs that the origin has files: machines take turns at them, and trusted sites make them for guests."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from functools import partial
@@ -37,6 +38,8 @@ class TurnWanted(Data):
 
 class ProofWanted(Data):
     copy: str
+    afresh: str = ""
+    """Names a read that is to begin now. Without one, an earlier read may count."""
 
 
 TAKE_TURN = Call("take_turn", TurnWanted, Turn)
@@ -60,6 +63,7 @@ class Proofs:
         examiner.on_read = self._count
         self._turns = Turns()
         self._proving = Polled()
+        self._reading = defaultdict[str, asyncio.Lock](asyncio.Lock)
         self._telling: set[asyncio.Task[Turn]] = set()
         sites.serve(TAKE_TURN, self._give_turn)
         sites.serve(PROVE, self._prove_for_guest)
@@ -81,14 +85,14 @@ class Proofs:
                 return await self._sites.ask(umpire, TAKE_TURN, wanted, ANSWER_S)
         return Turn()
 
-    async def _ask_for_guest(self, copy: str) -> Turn:
+    async def _ask_for_guest(self, copy: str, afresh: str = "") -> Turn:
         """Has a site that may hold the files prove them. The turn is never the guest's own."""
         known, held = self._home.known, self._home.catalog.state.holdable(copy)
         able = [name for name in self._reachable() if held and may_hold(known[name], held.terms)]
         problem = "none that may hold it can be reached"
         while prover := umpire_of(copy, able):
             try:
-                return await self._sites.ask(prover, PROVE, ProofWanted(copy), ANSWER_S)
+                return await self._sites.ask(prover, PROVE, ProofWanted(copy, afresh), ANSWER_S)
             except WeightlineError as error:
                 problem = str(error)
                 able.remove(prover)
@@ -97,7 +101,8 @@ class Proofs:
         )
 
     async def damage_for_guest(self, version: Version) -> list[Damage]:
-        while (turn := await self._ask_for_guest(version.name)).wait:
+        afresh = self._home.rng.randbytes(8).hex()
+        while (turn := await self._ask_for_guest(version.name, afresh)).wait:
             pass
         paths = {file.sha256: file.path for file in version.manifest.files}
         return [Damage(paths[each], each, marked=True) for each in turn.lost if each in paths]
@@ -126,8 +131,20 @@ class Proofs:
             return Turn(counts_s=0.0)
         if held.damage:
             return Turn(lost=tuple(each.sha256 for each in held.damage))
+        if wanted.afresh:
+            read = partial(self._read_anew, sender.name, held.manifest.files)
+            return await self._proving.answer(f"{name} {sender.name} {wanted.afresh}", read)
         turn = await self._proving.answer(name, partial(self._prove, held.manifest.files))
         return replace(turn, progress=turn.progress + self._read_bytes) if turn.wait else turn
+
+    async def _read_anew(self, guest: str, files: Sequence[FileEntry], _: Callable[[int], None]) -> Turn:
+        """One at a time for each guest."""
+        hashes = {file.sha256 for file in files}
+        async with self._reading[guest]:
+            if await self._look_into(hashes):
+                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "some of its files could not be read")
+        damage = (each for version in self._home.catalog.state.versions.values() for each in version.damage)
+        return Turn(lost=tuple(sorted(hashes.intersection(each.sha256 for each in damage))))
 
     async def _prove(self, files: Sequence[FileEntry], on_waiting: Callable[[int], None]) -> Turn:
         prover, ask = self._prover, partial(self._take_turn, self._home.config.name)

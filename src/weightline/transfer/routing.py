@@ -16,6 +16,8 @@ LATE_PLAN_S = 1.5
 """A source may hear of the plan this much later than we did."""
 STARVED_S = 8.0
 DOUBT_S = 2.0
+WAY_OUT_AFTER_S = 5.0
+"""A machine that has no origin turns to its last resorts once its peers have given nothing for so long."""
 MAX_BACK_OFF_S = 60.0
 MAX_PROBE_PAUSE_S = 5.0
 MAX_UPSTREAM = 128
@@ -104,7 +106,7 @@ class Router:
         self._failed_tries = self._loops = 0
         self._doubt_until = self._probing_until = self._shun_until = -math.inf
         self._empty_tries = 0
-        self._was_fed = False
+        self._was_fed = self._needs_way_out = False
 
     def steer(self, route: Route, now: float) -> None:
         if route.peers[:1] != self.route.peers[:1]:
@@ -123,6 +125,8 @@ class Router:
 
         A moment without a source must not send a whole burst to the origin.
         """
+        if math.isinf(self.route.origin_after_s) and now >= self._fed_at + WAY_OUT_AFTER_S:
+            self._needs_way_out = True
         if now < self._doubt_until:
             return ORIGIN
         rationed_until = max(self._fed_at + self.route.origin_after_s, self._probing_until)
@@ -267,7 +271,7 @@ class Router:
             self._slow[ORIGIN] = 0.0, now
 
     def _peers(self) -> tuple[Peer, ...]:
-        origin_is_poor = self.origin_failures or ORIGIN in self._slow
+        origin_is_poor = self.origin_failures or ORIGIN in self._slow or self._needs_way_out
         return self.route.peers + self.route.last_resort if origin_is_poor else self.route.peers
 
     def _planned(self) -> SourceId:

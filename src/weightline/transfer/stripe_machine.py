@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable
 from random import Random
 
+from weightline.records.crossings import LOST_AT_ORIGIN, ORIGIN_UNREAD
 from weightline.records.plans import Peer, Route, StripeState
 from weightline.records.reasons import Code, Reason
 from weightline.transfer import stripe_events as events
@@ -44,6 +45,11 @@ BUSY = 0.5
 HOPELESS_BYTES_PER_S = 8_000
 HOPELESS_S = 120.0
 """The fetch fails once its sources have only trickled for this long."""
+
+
+def _from_the_origin(keepalive: Keepalive) -> Reason | None:
+    reason = keepalive.reason
+    return reason if reason and reason.cause in (LOST_AT_ORIGIN, ORIGIN_UNREAD) else None
 
 
 class StripeMachine:
@@ -247,6 +253,8 @@ class StripeMachine:
         if self._quiet_s and self._quiet_s >= self.router.timeout_s(now):
             self.router.gave_nothing(peer, now)
             self._leave_peer(Fault.SILENT, "timed out", now)
+        elif peer.crossing and event.keepalive and (reason := _from_the_origin(event.keepalive)):
+            self._leave_relay(reason, now)
         elif keepalive := event.keepalive:
             self.reason, self._source_is_slow = keepalive.reason, keepalive.slow
             if keepalive.advancing:
@@ -331,17 +339,31 @@ class StripeMachine:
         self.router.back_off(peer, fault, problem, now)
         self._close(f"{peer.name} at {peer.address}: {problem}")
 
+    def _leave_relay(self, reason: Reason, now: float) -> None:
+        """The gateway that reads the origin for this guest has failed there."""
+        asked = self._requests.asked
+        path = asked[0].file.entry.path if asked else "a file"
+        self._leave_peer(Fault.NOT_AHEAD, reason.message, now)
+        self.router.hasten_retries(now)
+        self.reason = Reason(reason.code, reason.message)
+        if reason.cause == LOST_AT_ORIGIN:
+            message = f"{path} is lost or has changed at the origin; publish the version again to repair it"
+            self._count_wrong(Reason(Code.ORIGIN_CHANGED, message), now)
+
+    def _count_wrong(self, reason: Reason, now: float) -> None:
+        """Bytes can be damaged on the way, and a peer that failed may be back."""
+        self._first_wrong_at = self._first_wrong_at if self._origin_wrongs else now
+        self._origin_wrongs += 1
+        has_waited = now >= max(self._first_wrong_at, self._advanced_at) + HOLDER_WAIT_S
+        if self._origin_wrongs >= ORIGIN_TRIES and (has_waited or not self.router.may_have_holder(now)):
+            self._actions.append(events.Fail(reason))
+
     def _leave_origin(self, reason: Reason, now: float) -> None:
         self._close()
         self.reason = reason
         if reason.code != Code.ORIGIN_UNAVAILABLE:
-            # Bytes can be damaged on the way, and a peer that failed may be back.
-            self._first_wrong_at = self._first_wrong_at if self._origin_wrongs else now
-            self._origin_wrongs += 1
             self.router.hasten_retries(now)
-            has_waited = now >= max(self._first_wrong_at, self._advanced_at) + HOLDER_WAIT_S
-            if self._origin_wrongs >= ORIGIN_TRIES and (has_waited or not self.router.may_have_holder(now)):
-                self._actions.append(events.Fail(reason))
+            self._count_wrong(reason, now)
         self.router.origin_failed(now)
         back_off_s = min(IDLE_S * 2 ** min(self.router.origin_failures, 8), MAX_ORIGIN_BACK_OFF_S)
         self._paused_until = now + back_off_s * self._rng.uniform(0.5, 1)

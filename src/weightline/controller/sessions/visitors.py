@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from weightline.controller.sessions.questions import Questions
 from weightline.controller.sessions.revocations import Revocations
 from weightline.policy.sites.entrances import gateway_at
@@ -14,10 +16,12 @@ from weightline.protocol.messages import CallGateway, Visited
 from weightline.records.base import Data
 from weightline.records.crossings import Outlet, Passage, Visit
 from weightline.records.levels import SITES_LEVEL
+from weightline.records.names import is_delta, version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.sites import Site
 from weightline.sites import Call, Sites, Topic
+from weightline.sites.peers import nearest_trusted
 
 
 class Callback(Data):
@@ -64,11 +68,21 @@ class Visitors:
             if asked.again:
                 return reply(permission(state, visit))
             await self._make_known([visit.version])
-            reply(granted := passage(state, visit, gateway, self._answers))
+            granted = passage(state, visit, gateway, self._answers)
+            if visit.origin_failed and not (granted.refusal or granted.source or granted.caller):
+                granted = replace(granted, caller=self._site_holding(visit.version))
+            reply(granted)
             if granted.caller and (me := self._sites.me) and (machine := state.machines.get(gateway)):
                 outlet = Outlet(me.name, gateway, machine.spec.gateway)
                 await self._sites.ask(granted.caller, CALLBACK, Callback(visit.version, outlet))
         return None
+
+    def _site_holding(self, copy: str) -> str:
+        """Nothing if none is known. A guest is not told who holds what, so it cannot name one itself."""
+        sites, whole = self._sites, copy if is_delta(copy) else version_of(copy)
+        trusted = filter(sites.is_reachable, nearest_trusted(sites))
+        holders = [name for name in trusted if sites.holds(name, copy) or sites.holds(name, whole)]
+        return sites.home.rng.choice(holders) if holders else ""
 
     async def _revoked_at(self, site: Site) -> frozenset[str] | dict[str, None]:
         if site.own:

@@ -274,6 +274,7 @@ class Guide:
             self._end_trees(version)
             yield True
         self._fanout.is_in_a_site = self._entrances.neighbours.own() is not None
+        self._entrances.find_ways_out(swarm.cargo)
         enters = self._entrances.concerns(version, bool(holders))
         stripes = stripes_among_sites(size) if enters else None
         began_at = cache.now

@@ -7,7 +7,7 @@ is replaced by the site's `Feed` for the stripe, so one copy enters, over as man
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import cycle, islice
 from typing import Protocol
 from zlib import crc32
@@ -32,6 +32,8 @@ OFFERED_GATEWAYS = 8
 PAUSE_SHARE, LONGEST_PAUSE_S, FASTEST_BYTES_PER_S = 0.02, 0.5, 12.5e9
 """A fetch gives its planner this share of its own time to answer, or all sites would rush the origin."""
 DETOURS = 2
+SPARE_GATEWAYS = 2
+"""Of the site that feeds a stripe. A gateway may answer its controllers, and yet be closed to others."""
 LOOK_AROUND_S = 2.0
 FINISHED_S = 3.0
 """For so long, the planner is told that the site has its copy."""
@@ -74,6 +76,8 @@ class _Entrance:
     wan_bytes_per_s: float
     began_at: float
     detours: tuple[Offer, ...] = ()
+    offers: Mapping[str, Offer] = field(default_factory=dict)
+    """Those of the sites that have several gateways, without their rates."""
     looked_at: float = -math.inf
 
 
@@ -91,6 +95,8 @@ class Entrances:
         self._finished: dict[str, tuple[Need, float]] = {}
         self._changed: dict[str, None] = {}
         self._put_off: set[str] = set()
+        self._ways_out: dict[str, tuple[Peer, ...]] = {}
+        """By version, the gateways that a guest has in place of the origin."""
 
     @property
     def own(self) -> Site:
@@ -98,7 +104,7 @@ class Entrances:
 
     def begin_term(self) -> None:
         self.gateways, self._entrances, self._finished, self._changed = {}, {}, {}, {}
-        self._put_off = set()
+        self._put_off, self._ways_out = set(), {}
 
     def put_off(self, versions: Iterable[str]) -> None:
         """The site leaves the trees of versions that wait their turn, so that it holds up no other site."""
@@ -166,10 +172,20 @@ class Entrances:
             self._best_seen_bytes_per_s = max(self._best_seen_bytes_per_s, rate)
         if abs(now - entrance.looked_at) > LOOK_AROUND_S:
             entrance.looked_at, detours = now, self._detours(version)
-            if detours != entrance.detours:
-                entrance.detours, self._changed[version.name] = detours, None
+            offers = {s: Offer("", o.outlets) for s, o in self.neighbours.offers().items() if o.outlets[1:]}
+            if (detours, offers) != (entrance.detours, entrance.offers):
+                entrance.detours, entrance.offers, self._changed[version.name] = detours, offers, None
+
+    def find_ways_out(self, version: Version) -> None:
+        """Call it for each plan. A guest's machines need them if their own peers give nothing."""
+        if self.own.guest:
+            outlets = (each for offer in self._relays(version) for each in offer.outlets[:SPARE_GATEWAYS])
+            peers = self._gateways_at(outlets, version, version.manifest.bytes)
+            if self._ways_out.setdefault(version.name, peers) != peers:
+                self._ways_out[version.name], self._changed[version.name] = peers, None
 
     def end(self, version: str, is_held: bool, now: float) -> None:
+        self._ways_out.pop(version, None)
         if (entrance := self._entrances.pop(version, None)) and is_held:
             self._finished[version] = (
                 replace(entrance.need, stripes=(StripeState(0),) * len(entrance.need.stripes)),
@@ -183,13 +199,14 @@ class Entrances:
                 each if each.peers else self._route(entrance, s, each) for s, each in enumerate(plan.routes)
             )
             plan = replace(plan, routes=tuple(routes))
-        return self.confined(plan)
+        return self.confined(plan, self._ways_out.get(version, ()))
 
-    def confined(self, plan: FetchPlan) -> FetchPlan:
+    def confined(self, plan: FetchPlan, ways_out: tuple[Peer, ...] = ()) -> FetchPlan:
         """A guest never turns to the origin."""
         if not self.own.guest:
             return plan
-        return replace(plan, routes=tuple(Route(r.peers + r.last_resort, math.inf) for r in plan.routes))
+        routes = (Route(each.peers + each.last_resort, math.inf, ways_out) for each in plan.routes)
+        return replace(plan, routes=tuple(routes))
 
     def _plan_alone(self, version: str, need: Need, now: float) -> tuple[Feed, ...]:
         """What the planner will say if no other site is fetching, so that a lone request does not wait."""
@@ -206,15 +223,29 @@ class Entrances:
 
     def _route(self, entrance: _Entrance, stripe: int, inner: Route) -> Route:
         feed = entrance.feeds[stripe % len(entrance.feeds)]
-        detours = (outlet_for(offer, self.own.name, stripe) for offer in entrance.detours)
+        further = [*feed.last_resort, *(outlet_for(each, self.own.name, stripe) for each in entrance.detours)]
+        for first in [*feed.sources, *further][:1]:
+            further += self._spares_for(first, entrance.offers.get(first.site, Offer()), stripe)
         peers = self._peers(entrance, feed.sources)
-        last_resort = inner.last_resort + self._peers(entrance, (*feed.last_resort, *detours))
+        last_resort = inner.last_resort + self._peers(entrance, further)
         return Route(
             peers,
             feed.origin_after_s if peers or not feed.sources else 0.0,
             last_resort,
             int(self._wan_bytes_per_s) if self._wan_bytes_per_s < self._link_bytes_per_s else 0,
         )
+
+    def _spares_for(self, outlet: Outlet, offer: Offer, stripe: int) -> list[Outlet]:
+        in_turn = (outlet_for(offer, self.own.name, stripe + step) for step in range(len(offer.outlets)))
+        spares = [replace(each, machine=outlet.machine) for each in in_turn if each.gateway != outlet.gateway]
+        return spares[:SPARE_GATEWAYS]
+
+    def _relays(self, version: Version) -> list[Offer]:
+        """The nearest sites through whose gateways the version may pass."""
+        offers, region = self.neighbours.offers(), self.own.region
+        able = [site for site, offer in offers.items() if offer.outlets and self._feeder(site, version)]
+        able.sort(key=lambda site: (offers[site].region != region, crc32(f"{site} {version.name}".encode())))
+        return [offers[site] for site in able[:DETOURS]]
 
     def _detours(self, version: Version) -> tuple[Offer, ...]:
         """The last resorts that no plan knows of, each through a gateway that need not have the version.
@@ -227,12 +258,7 @@ class Entrances:
         ]
         if not (own.guest or callers):
             return ()
-        offers = self.neighbours.offers()
-        able = [site for site, offer in offers.items() if offer.outlets and self._feeder(site, version)]
-        able.sort(
-            key=lambda site: (offers[site].region != own.region, crc32(f"{site} {version.name}".encode()))
-        )
-        relays = [offers[site] for site in able[:DETOURS]]
+        relays = self._relays(version)
         calls = (
             Offer(outlets=tuple(replace(outlet, machine=f"{caller}/") for outlet in host.outlets))
             for host in (relays[:1] if own.guest or not self.gateways else [self.offer()])
@@ -247,11 +273,17 @@ class Entrances:
             return None
         return site if may_hold(site, version.terms) and may_hold(self.own, version.terms) else None
 
-    def _peers(self, entrance: _Entrance, outlets: tuple[Outlet, ...]) -> tuple[Peer, ...]:
+    def _peers(self, entrance: _Entrance, outlets: Iterable[Outlet]) -> tuple[Peer, ...]:
+        need = entrance.need
+        return self._gateways_at(outlets, entrance.version, need.total_bytes, need.bytes_per_s)
+
+    def _gateways_at(
+        self, outlets: Iterable[Outlet], version: Version, size: int, bytes_per_s: int = 0
+    ) -> tuple[Peer, ...]:
         return tuple(
-            gateway_at(outlet, site, self.own, entrance.need.total_bytes, entrance.need.bytes_per_s)
+            gateway_at(outlet, site, self.own, size, bytes_per_s)
             for outlet in dict.fromkeys(outlets)
-            if (site := self._feeder(outlet.site, entrance.version))
+            if (site := self._feeder(outlet.site, version))
         )
 
     def _offer(self, outlets: tuple[Outlet, ...], wan_bytes_per_s: float) -> Offer:

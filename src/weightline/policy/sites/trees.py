@@ -85,6 +85,8 @@ class SiteTrees:
         for site, offer in holders.items():
             if offer.outlets and site not in self._members and site not in self._leaves.needs:
                 self._hold(site, offer)
+            elif offer.outlets and site in self._members and site not in self._needs:
+                self._renew(site, offer)
         receivers = [self._members[site] for site in self._needs]
         self._adopt([member for member in receivers if not member.is_placed])
         settled = [
@@ -112,6 +114,12 @@ class SiteTrees:
         (self._members.get(site) or self._add(site, offer)).make_holder()
         self._offers[site] = offer
         self._needs.pop(site, None)
+
+    def _renew(self, holder: str, offer: Offer) -> None:
+        """One that has just finished keeps the outlets that others are reading, while their gateways last."""
+        gateways, known = {(each.gateway, each.address) for each in offer.outlets}, self._offers[holder]
+        if not all(each.machine and (each.gateway, each.address) in gateways for each in known.outlets):
+            self._offers[holder] = offer
 
     def _take_out(self, site: str) -> None:
         if member := self._members.pop(site, None):

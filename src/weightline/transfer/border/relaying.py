@@ -2,11 +2,12 @@
 
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import Future, wait
 
 from msgspec.structs import replace
 
+from weightline.records.crossings import LOST_AT_ORIGIN, ORIGIN_UNREAD
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.transfer.border.checkpoint import Checkpoint
@@ -26,6 +27,7 @@ from weightline.transfer.wire import (
 
 ORIGIN_READS = 32
 """The most chunks that one visit has on their way from the origin."""
+LINGER_S = 2.0
 LOOK_S = 0.01
 """How often to look for further requests while a chunk is awaited."""
 
@@ -53,7 +55,9 @@ def relay(
             _pass_on(context, outer, checkpoint.cleared(frame), rack)
 
 
-def relay_origin(context: TransferContext, outer: Stream, files: Mapping[str, FileEntry]) -> None:
+def relay_origin(
+    context: TransferContext, outer: Stream, files: Mapping[str, FileEntry], on_failure: Callable[[], None]
+) -> None:
     """For a guest, which cannot read the origin itself."""
     outer.timeout_s = IDLE_S
     wanted: deque[tuple[FileEntry, int]] = deque()
@@ -70,17 +74,35 @@ def relay_origin(context: TransferContext, outer: Stream, files: Mapping[str, Fi
                 wanted += _pieces_in(frame, files, checkpoint)
             elif wait([reads[0]], LOOK_S).done:
                 piece = Frame(Kind.PIECE, reads.popleft().result())
-                _pass_on(context, outer, checkpoint.cleared(piece), None)
+                if (cleared := checkpoint.cleared(piece)) and len(cleared.body) < len(piece.body):
+                    on_failure()
+                    _tell_of_failure(outer, Code.ORIGIN_CHANGED)
+                _pass_on(context, outer, cleared, None)
                 keepalive_at = time.monotonic() + KEEPALIVE_S
             elif time.monotonic() >= keepalive_at:
                 outer.send([frame_of(Keepalive())])
                 keepalive_at = time.monotonic() + KEEPALIVE_S
     except WeightlineError as error:
-        reason = Reason(Code.ORIGIN_UNAVAILABLE, f"its gateway cannot read the origin ({error.reason.code})")
-        outer.send([frame_of(Keepalive(reason=reason))])
+        on_failure()
+        _tell_of_failure(outer, error.reason.code)
+        _linger(outer)
     finally:
         for read in reads:
             read.cancel()
+
+
+def _tell_of_failure(outer: Stream, code: Code) -> None:
+    """The code itself would send an agent of 0.7.0 to an origin that it does not have."""
+    cause = LOST_AT_ORIGIN if code is Code.ORIGIN_CHANGED else ORIGIN_UNREAD
+    reason = Reason(Code.ORIGIN_UNAVAILABLE, f"its gateway cannot read the origin ({code})", cause)
+    outer.send([frame_of(Keepalive(reason=reason))])
+
+
+def _linger(outer: Stream) -> None:
+    """Hanging up before the visitor does could drop the last message."""
+    until = time.monotonic() + LINGER_S
+    while time.monotonic() < until:
+        outer.receive(MAX_MESSAGE_BYTES, KEEPALIVE_S)
 
 
 def _pieces_in(

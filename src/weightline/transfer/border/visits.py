@@ -2,12 +2,15 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import Future, wait
 from contextlib import closing, suppress
 from functools import partial
+
+from msgspec.structs import replace
 
 from weightline.common import threads
 from weightline.records.crossings import Passage, Visit
@@ -24,6 +27,8 @@ RENEW_S = 0.5
 PASSAGE_S = 4.0
 """A visit ends if no controller has confirmed it for so long, since its site may have been removed."""
 CALL_S = 5.0
+ORIGIN_SHUNNED_S = 15.0
+"""After a failure at the origin, guests are fed for so long by any other site that holds the version."""
 
 Ask = Callable[[Visit, str, bool], Awaitable[Passage]]
 """Gets a visit, the visitor's credential, and whether it needs no files or source. It may never return."""
@@ -39,6 +44,8 @@ class Visits:
         self._counts = Counter[str]()
         self._awaited: dict[Future[Stream], tuple[str, str]] = {}
         """The site and version of each call that a visit waits for. Whoever removes an entry settles it."""
+        self._origin_failed_at: dict[str, float] = {}
+        """By version."""
         self._tasks: set[asyncio.Task[None]] = set()
 
     def spawn(self, work: Coroutine[None, None, None]) -> None:
@@ -66,6 +73,8 @@ class Visits:
         try:
             # First who it is, since a stranger must not have the controller look for versions.
             await self._passage(stream, Visit(visit.site, ""), True)
+            failed_s = time.monotonic() - self._origin_failed_at.get(visit.version, -math.inf)
+            visit = replace(visit, origin_failed=failed_s < ORIGIN_SHUNNED_S)
             passage = await self._passage(stream, visit, visit.calling)
             if self._counts[visit.site] >= MAX_VISITS_OF_A_SITE:
                 raise ConnectionRefusedError(f"{visit.site} has too many connections")
@@ -120,12 +129,15 @@ class Visits:
                 with closing(self._await_call(stream, passage.caller, visit.version)) as inner:
                     relay(context, stream, files, inner, "")
             elif passage.source is None:
-                relay_origin(context, stream, files)
+                relay_origin(context, stream, files, partial(self._note_failure, visit.version))
             elif passage.source.name == context.config.name:
                 Upload(self._uploads, stream, files).run()
             else:
                 with closing(context.streams.connect(passage.source, HANDSHAKE_S)) as inner:
                     relay(context, stream, files, inner, passage.source.rack)
+
+    def _note_failure(self, version: str) -> None:
+        self._origin_failed_at[version] = time.monotonic()
 
     def _await_call(self, visitor: Stream, site: str, version: str) -> Stream:
         call, deadline = Future[Stream](), time.monotonic() + CALL_S

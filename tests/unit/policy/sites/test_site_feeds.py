@@ -9,11 +9,13 @@ from tests.support.policy.fanout import version_of
 from weightline.policy.sites.desk import GONE_AFTER_S, Desk
 from weightline.policy.sites.entrances import Entrances
 from weightline.policy.sites.passage import passage
+from weightline.policy.sites.trees import SiteTrees
 from weightline.policy.state import CatalogState
 from weightline.records.crossings import Feed, Need, Offer, Outlet, Visit
-from weightline.records.plans import FetchPlan, StripeState
+from weightline.records.plans import FetchPlan, Peer, Route, StripeState
 from weightline.records.sites import Site
 from weightline.records.versions import Terms
+from weightline.transfer.routing import Fault, Router
 
 SIZE = 64_000_000
 VERSION = replace(version_of(SIZE), terms=Terms(only_in=("eu",), guests=("rented",)))
@@ -62,6 +64,41 @@ def test_a_site_dials_only_those_from_which_the_version_may_pass(own: str, sourc
     outlets = tuple(Outlet(site, "g", "h:1") for site in (*SITES, "unknown") if site != own)
     entrances.take({VERSION.name: (Feed(outlets),)})
     assert [peer.name for peer in entrances.routed(VERSION.name, FetchPlan()).route(0).peers] == sources
+
+
+def offer_of(site: str, gateways: str) -> Offer:
+    return Offer("eu", tuple(Outlet(site, name, f"{name}:1") for name in gateways))
+
+
+def guest_beside(offer: Offer) -> Entrances:
+    entrances = Entrances()
+    entrances.neighbours = Neighbours("rented")
+    entrances.neighbours.offers = lambda: {"paris": offer}
+    return entrances
+
+
+def test_a_holders_gateway_that_has_gone_leaves_the_plan() -> None:
+    trees = SiteTrees(4)
+    trees.hear("oslo", need_of("oslo"), 0.0)
+    for now, gateways in enumerate(["ab", "b"]):
+        trees.plan({"paris": offer_of("paris", gateways)}, now)
+        assert {each.gateway for feed in trees.feeds["oslo"] for each in feed.sources} == set(gateways)
+
+
+def test_each_stripe_of_a_guest_can_turn_to_other_gateways_of_the_site_that_feeds_it() -> None:
+    entrances = guest_beside(offer := offer_of("paris", "abc"))
+    entrances.observe(VERSION, [None], False, Counter(), 0.0)
+    entrances.take({VERSION.name: tuple(Feed((each,)) for each in offer.outlets)})
+    for route in entrances.routed(VERSION.name, FetchPlan((Route(),) * 3)).routes:
+        assert {peer.name for peer in route.peers} == {"paris/a", "paris/b", "paris/c"}
+
+
+def test_a_guest_turns_to_a_gateway_once_its_own_holder_has_given_nothing_for_a_while() -> None:
+    entrances, holder = guest_beside(offer_of("paris", "a")), Peer("m1", "", "m1:1")
+    entrances.find_ways_out(VERSION)
+    router = Router("m2", entrances.routed(VERSION.name, FetchPlan((Route((holder,)),))).route(0), 0.0)
+    router.back_off(holder, Fault.UNREACHABLE, "it refuses connections", 0.0)
+    assert router.choose(1.0) is None and router.choose(10.0).name == "paris/a"
 
 
 def test_a_site_is_in_no_tree_of_a_version_that_waits_its_turn() -> None:
