@@ -123,12 +123,21 @@ def still_lost(state: CatalogState, use: LastUse) -> dict[str, str]:
 def _unheard_needs(state: CatalogState, versions: Iterable[str]) -> Iterator[Need]:
     """A machine can have been given only what was saved before the restore."""
     if machine := unheard_machine(state):
-        is_stale = any(d.stale for d in state.deployments.values())
+        is_stale = any(d.stale for d in state.deployments.values()) or _lacks_a_deployment(state)
         for version in filter(None, map(state.versions.get, versions)):
             if not (version.purged or version.after_restore):
                 yield Need(version.name, Use.UNHEARD_SERVER, machine)
                 if is_stale:
                     yield Need(version.name, Use.UNHEARD_RELEASE, machine)
+
+
+def _lacks_a_deployment(state: CatalogState) -> bool:
+    """Whether one was made after the backup, and has been neither found nor deleted."""
+    lost = state.deleted_deployments
+    return any(
+        name not in state.deployments and not (name in lost.tombstones and at < lost.tombstones[name].at)
+        for name, at in lost.changed_at.items()
+    )
 
 
 def unheard_machine(state: CatalogState) -> str:

@@ -119,15 +119,7 @@ class SharedNames:
         return contents == ()
 
     async def announce_again(self, saved: Version) -> None:
-        """For a repeated save. The first may have ended just after the claim, or the origin have lost it."""
-
-        async def mend() -> None:
-            if not saved.purged:
-                with suppress(WeightlineError, TimeoutError):
-                    async with asyncio.timeout(WAIT_S):
-                        await self._origin.mend_claim(
-                            Claim.of(saved), self._catalog.cluster, bool(self._sites.me)
-                        )
+        """For a repeated save, whose first try may have ended just after the claim."""
 
         async def enter() -> None:
             with suppress(WeightlineError, TimeoutError):
@@ -135,9 +127,7 @@ class SharedNames:
 
         if self.are_shared:
             taken = Taken.by(saved)
-            await asyncio.gather(self.announce(taken), enter(), mend())
-        else:
-            await mend()
+            await asyncio.gather(self.announce(taken), enter())
 
     async def announce(self, *facts: Fact) -> set[str]:
         """Call it before that is acknowledged. Returns the sites that will hear of it only later."""

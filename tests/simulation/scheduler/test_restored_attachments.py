@@ -147,3 +147,18 @@ def test_one_that_the_last_release_changed_since_the_backup_is_not_set_back(old_
     fleet.restore(backup)
     fleet.run(20)
     assert list(fleet.adapters().values()) == [version] * 2
+
+
+def test_a_replica_that_stands_in_for_a_late_one_does_not_raise_the_count(old_agents):
+    fleet = serving(old_agents)
+    attach(fleet, "sql:1", 1)
+    backup = fleet.back_up()
+    fleet.change(version="a:2")
+    (holder,) = fleet.adapters()
+    fleet.cut = {name for name, agent in fleet.agents.items() if holder in agent.servers}
+    fleet.restore(backup)
+    fleet.run(20)
+    assert len(fleet.adapters()) == 2
+    fleet.cut = set()
+    fleet.run(20)
+    assert len(fleet.adapters()) == 1

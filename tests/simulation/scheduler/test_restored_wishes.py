@@ -380,3 +380,16 @@ def test_a_start_that_was_stopped_since_the_backup_is_not_blamed_on_its_machine(
     fleet.scheduler._cache.end_listeners.append(ended.append)
     fleet.run(10)
     assert [start.reason.cause for start in ended] == ["ended_before_restore"]
+
+
+def test_no_version_is_retired_while_a_deployment_that_the_backup_lacks_may_run_it_unheard():
+    fleet = Restores()
+    backup = fleet.back_up()
+    fleet.change(version="a:1", replicas=1)
+    fleet.cut = {name for name, agent in fleet.agents.items() if agent.servers}
+    fleet.restore(backup)
+    fleet.run(30)
+    assert fleet.submit(commands.RetireVersion("a:1")).cause == "version_in_use"
+    fleet.cut = set()
+    fleet.run(10)
+    assert fleet.submit(commands.RetireVersion("a:2")) is None

@@ -1,5 +1,7 @@
 """Gives a catalog that has lost writes the attachments that its servers have."""
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
@@ -38,7 +40,9 @@ def copy_wish(cache: SchedulerCache, replica: Start, wish: Attachment) -> None:
     cache.write(replace(wish, name=name, target=target))
 
 
-def account_for(cache: SchedulerCache, replica: Start, load: Load) -> None:
+def account_for(
+    cache: SchedulerCache, replica: Start, load: Load, is_from_before: Callable[[int], bool]
+) -> None:
     """For a load of which its machine has kept no wish, as an agent of 0.7.0 does not. It stays loaded."""
     state, version, target = cache.state, version_of(load.version), widest_target(replica)
     own, known = Target(replica.name, is_start=True), attachment_on(cache, replica, load.name)
@@ -53,6 +57,8 @@ def account_for(cache: SchedulerCache, replica: Start, load: Load) -> None:
     elif known.adopted or known.revision < (cache.generation,):
         if known.serial < load.serial and known.version != version:
             known = replace(known, version=version, serial=load.serial)
-        having = {replica.name, *(each.start for each in state.bindings_of.get(known.name, {}).values())}
+        # One that has got it since the restore may only be standing in for this one.
+        bindings = state.bindings_of.get(known.name, {}).values()
+        having = {replica.name, *(each.start for each in bindings if is_from_before(each.serial))}
         count = len(having & state.starts.keys())
         cache.write(replace(known, replicas=known.replicas and max(known.replicas, count)))

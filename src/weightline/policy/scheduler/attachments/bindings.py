@@ -268,8 +268,8 @@ class Bindings:
         """Records a load that the catalog has lost. It is detached unless its request was lost too."""
         cache, version = self._cache, version_of(load.version)
         came_back_with_it = replica.launched_as and load.serial // _GENERATIONS < replica.created_at * 1000
-        if (load.serial - cache.generation) % _GENERATIONS and not (came_back_with_it or has_wish):
-            adopting.account_for(cache, replica, load)
+        if self._is_from_before(load.serial) and not (came_back_with_it or has_wish):
+            adopting.account_for(cache, replica, load, self._is_from_before)
         known = adopting.attachment_on(cache, replica, load.name)
         name = known.name if known else adopting.widest_target(replica).attachment(load.name)
         self._write(
@@ -285,6 +285,10 @@ class Bindings:
                 part_of(load.version) is not None,
             )
         )
+
+    def _is_from_before(self, serial: int) -> bool:
+        """Whether an earlier generation of the catalog gave it out."""
+        return bool((serial - self._cache.generation) % _GENERATIONS)
 
     def _write(self, binding: Binding) -> Binding:
         self._cache.write(binding)
