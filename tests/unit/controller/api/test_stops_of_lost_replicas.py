@@ -33,6 +33,7 @@ async def test_one_that_is_refused_changes_nothing(version):
 @pytest.mark.parametrize("key", [None, "key"])
 async def test_one_that_meets_the_machines_death_holds(key):
     api = AsyncMock(render=Mock(), **{"core.submit.return_value": Outcome()})
+    api.render.doubts.replicas = set()
     api.read_starts.side_effect = [[replace(LOST, state=State.RUNNING)], [LOST]]
     await stop_starts(api, StopBody((LOST.name,)), key)
     assert never_adopted(api) == [LOST.name]
