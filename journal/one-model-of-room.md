@@ -8,4 +8,4 @@
 
 **Groups that wait.** Reserving on all machines or none let any lower priority take each machine as it came free. Reserving in part against everybody lets two groups block each other, and closes idle machines to equals for a group that may never fit. A partial reservation therefore holds only against lower priorities, which cannot form a circle.
 
-**The oracle.** `tests/support/simulation/room.py` plays random writes, stops, quotas, drains, silences and failovers on two to six machines. At rest it tries every set of machines, and every set of stops within `max_unavailable`. It fails if anything waits or is refused beside a legal place, or if a loser's priority is higher than it need be. With the reported bugs fixed, 2 of the first 300 seeds still failed, and both were new bugs in rolls to groups. It takes recorded reservations as given, and has no disks and no other sites.
+**The oracle.** `tests/support/simulation/room.py` plays random writes, stops, quotas, drains, silences and failovers on two to six machines. At rest it tries every set of machines, and every set of stops within `max_unavailable`. It fails if anything waits or is refused beside a legal place, or if a loser's priority is higher than it need be. With the reported bugs fixed, 2 of the first 300 seeds still failed, and both were new bugs in rolls to groups. Seeds up to 1,750 then showed a third, twice. It takes recorded reservations as given, and has no disks and no other sites.

@@ -9,6 +9,7 @@ from tests.support.policy.deployments import change, run_until
 from tests.support.policy.queueing import QueueFleet
 from tests.support.policy.scheduling import manifest
 from weightline.records import commands
+from weightline.records.machines import Duty
 from weightline.records.names import copy_name
 from weightline.records.starts import StartSpec, State
 from weightline.records.versions import Terms
@@ -118,3 +119,14 @@ def test_unequal_parts_find_the_machines_that_they_fit(sizes, cause):
     small = copy_name("big:1", sizes.index(5))
     fleet.scheduler.hear(replace(fleet.catalog.inventories["m0"], sequence=999, versions=(small,)), fleet.now)
     assert fleet.ask("big:1")[0].state is State.QUEUED
+
+
+def test_a_halted_group_keeps_no_part_of_its_room_that_its_stand_in_cannot_use():
+    fleet = QueueFleet(2)
+    fleet.deploy("chat", StartSpec("a:1", machines=2), 1, drain_s=0)
+    fleet.run(10)
+    change(fleet, machines=3)
+    fleet.submit(commands.SetDuty(("m1",), Duty.CORDONED))
+    fleet.stop(*fleet.serving("chat"))
+    fleet.run(5)
+    assert fleet.ask("a:1")[0].state is State.QUEUED

@@ -414,7 +414,8 @@ class Rollout:
                 awaited = plan.good
         self.waits_for_room = awaited is not None
         is_coming = awaited is not None and self._outgoing.clearing(Lack(awaited, 1))
-        self._room.keep(needs, None if is_coming else awaited)
+        is_refused = plan.good and self._stand_in_refusal and not self._outgoing.clearing(Lack(plan.good, 1))
+        self._room.keep(needs, None if is_coming else awaited, plan.good if is_refused else None)
 
     def _warm_ahead(self) -> None:
         """A canary warms only as many machines as it may yet need, and a retry only for a place it takes."""

@@ -90,10 +90,13 @@ class Room:
         for spot in () if isinstance(spots, Reason) else spots:
             self._queue.keep_more(self._name, spot.machine, 0 if spot.preempts else len(spot.gpus))
 
-    def keep(self, needs: Iterable[tuple[StartSpec, int]], awaited: StartSpec | None) -> None:
+    def keep(
+        self, needs: Iterable[tuple[StartSpec, int]], awaited: StartSpec | None, refused: StartSpec | None
+    ) -> None:
         """Keeps room for so many replicas of any one of these releases, and gives up the rest.
 
         `awaited` is a release for which no room is in sight, so that a machine may have to empty for it.
+        `refused` is a stand-in for which none is in sight either.
         """
         context, claimed = self._context, self.claimed
         replicas = context.cache.state.starts_of_deployment[self._name].values()
@@ -112,7 +115,7 @@ class Room:
                     seats.append((machine, kept, members))
                     count -= members
             names = (name for name, _, members in seats if members or self._is_back_soon(name))
-            if size > 1 and awaited and self._most_together(spec, names) < size:
+            if size > 1 and (awaited or spec == refused) and self._most_together(spec, names) < size:
                 # Two groups that each kept a part of their room could wait for each other.
                 continue
             for machine, kept, members in seats:
