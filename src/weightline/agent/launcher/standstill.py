@@ -36,7 +36,8 @@ class Standstill:
             self._queued,
             sum(each.queued for each in sockets.listeners(self._port).values()),
         )
-        family = [*processes.descendants(self._keeper)] if self._queued else []
+        # The first descendant is the keeper's own.
+        family = [*processes.descendants(self._keeper)][1:] if self._queued else []
         # The workers of a paused process may spin.
         is_paused = any(map(processes.is_paused, family))
         has_worked = self._has_worked(family, now) and not is_paused

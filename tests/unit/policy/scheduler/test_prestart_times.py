@@ -48,3 +48,14 @@ def test_a_start_gives_up_its_process_only_for_a_copy_that_repays_another_start_
     bench.step()
     bench.hold("m1" if start.machine == "m0" else "m0", "a:1")
     assert bool(bench.step(1)) == moves
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a queued start ends without its agent's word")
+def test_a_queued_start_is_not_stopped_while_its_machine_reports_a_process():
+    fleet = PrestartingFleet(1)
+    fleet.publish("a:1")
+    fleet.stuck = {"m0"}
+    (start,) = fleet.start("a:1")
+    fleet.run(2)
+    fleet.submit(commands.StopStarts((start.name,)))
+    assert start.name in fleet.catalog.starts
