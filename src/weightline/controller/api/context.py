@@ -104,7 +104,14 @@ class Api:
         await self.await_reports_of(self.render.doubts.replicas)
 
     async def await_reports_of(self, replicas: set[str]) -> None:
-        doubts, until = self.render.doubts, self.render.doubts.expected_by
+        """It does not wait for a machine that must first enrol again."""
+        doubts, until, state = self.render.doubts, self.render.doubts.expected_by, self.state
+        if replicas and self.core.monotonic() < until:
+            keyless = {name for name, each in state.enrolments.items() if each.credential is None}
+            starts = filter(None, map(state.starts.get, replicas))
+            replicas = (
+                {each.name for each in starts if keyless.isdisjoint(each.machines)} if keyless else replicas
+            )
         while not doubts.replicas.isdisjoint(replicas) and self.core.monotonic() < until:
             await asyncio.sleep(TICK_S)
 
