@@ -5,7 +5,7 @@ import gc
 import logging
 import time
 from collections.abc import Iterator
-from contextlib import AsyncExitStack, contextmanager
+from contextlib import AsyncExitStack, contextmanager, suppress
 from logging.handlers import QueueHandler, QueueListener
 from pathlib import Path
 from queue import SimpleQueue
@@ -24,6 +24,7 @@ from weightline.agent.pods.service import PodService
 from weightline.agent.store import directory
 from weightline.agent.store.confirming import Confirmations
 from weightline.agent.store.disk import Disk
+from weightline.agent.store.served_files import outside_store
 from weightline.agent.store.sharing import SharedCap
 from weightline.agent.store.storage import Storage
 from weightline.common.config import AgentConfig
@@ -34,12 +35,14 @@ from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.identity import Credentials
 from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
 from weightline.policy.agent.machine import ROUTINE
+from weightline.policy.agent.verifier import STANDSTILL_S
 from weightline.protocol import messages
 from weightline.protocol.controller_connection import ControllerConnection
 from weightline.protocol.known_controllers import KnownControllers
 from weightline.records.guidance import Guidance
 from weightline.records.levels import LEVEL
 from weightline.records.machines import MachineSpec
+from weightline.records.names import version_of
 from weightline.records.orders import Orders
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.transfer.codec import FloatCodec
@@ -196,6 +199,7 @@ class Agent:
         self._tasks.create_task(self._storage.watch_memory())
         self._tasks.create_task(self._storage.watch_foreign_files())
         self._tasks.create_task(self._watch_disk())
+        self._tasks.create_task(self._scrub_served_files())
         self._tasks.create_task(self._link.run())
 
     def _follow_deadline_files(self) -> None:
@@ -330,6 +334,8 @@ class Agent:
                 self._passages.hear(message)
             case messages.Needed() | messages.Vouched() | messages.ProvingTurn():
                 self._confirmations.hear(message)
+            case messages.Question(ask=messages.VerifyCopies(version, vouch_for)) if not vouch_for:
+                self._tasks.create_task(self._verify(message.id, version))
             case messages.Question(ask=messages.VerifyCopies(version, vouch_for)):
                 self._emit(events.VerifyAsked(message.id, version, vouch_for))
             case messages.Question(ask=messages.CallGateway(gateway, version)):
@@ -346,6 +352,35 @@ class Agent:
         """A controller of level 2 would hang up on it."""
         if self._state.store.leases.are_committed:
             self._link.send(message)
+
+    async def _verify(self, question: int, version: str | None) -> None:
+        findings = await self._read_served_files(version)
+        self._emit(events.VerifyAsked(question, version))
+        for finding in findings:
+            self._emit(finding)
+
+    async def _scrub_served_files(self) -> None:
+        while period_s := self._config.scrub_period_s:
+            await asyncio.sleep(period_s)
+            for finding in await self._read_served_files(None):
+                self._emit(finding)
+
+    async def _read_served_files(self, version: str | None) -> list[events.WrongBytesServed]:
+        state, found = self._state, []
+        pinned = filter(None, map(state.store.listed, state.holdings.pinned()))
+        copies = {
+            state.model_dir(c.version): c.manifest for c in pinned if version in (None, version_of(c.version))
+        }
+        if copies and (views := self._servers.models_folders()):
+            with suppress(TimeoutError):  # The read of the store says that its disk hangs.
+                found = await asyncio.wait_for(
+                    in_thread("mounts", outside_store, views, copies), STANDSTILL_S
+                )
+        return [
+            events.WrongBytesServed(e.version, e.entry.path)
+            for e in found
+            if await in_thread("mounts", e.is_wrong)
+        ]
 
     async def _send_logs(self, question: int, ask: messages.ReadLogs) -> None:
         if self._servers.logs.knows(ask.start_id):

@@ -14,6 +14,8 @@ from weightline.origin.machine_tokens import credential_in, machine_token
 from weightline.records.joining import DAY_S
 
 REMEMBERED_UPLOADS = 100_000
+HINT_BYTES = 32
+"""Nothing can check a hint. So the holder that left one is stored after it, and nobody else is given it."""
 SUSPENDED = f"{layout.FORMAT}/suspended"
 _READ = (f"{layout.FILES}/", f"{layout.DATA}/", f"{layout.HINTS}/", f"{layout.VERSIONS}/", layout.WITNESS)
 

@@ -23,10 +23,10 @@ from weightline.origin.bucket import PAGE_KEYS, STAND_IN_BUCKET
 from weightline.origin.disk import KEY
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
 from weightline.origin.known_stores import open_store
-from weightline.origin.layout import copy_at, is_data
+from weightline.origin.layout import copy_at, is_data, is_hint
 from weightline.origin.machine_tokens import credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
-from weightline.origin.passes import PassRights, holder_in, is_of_a_pass, suspension_key
+from weightline.origin.passes import HINT_BYTES, PassRights, holder_in, is_of_a_pass, suspension_key
 from weightline.origin.vetting import is_true
 from weightline.records.reasons import WeightlineError
 from weightline.records.teams import TOKEN_UNKNOWN_AT_ORIGIN
@@ -129,6 +129,8 @@ class StandIn:
         if _is_upload(request):
             self._disk.reserve.hold()
         match request.command, request.query.get("uploadId"):
+            case "GET", None if is_hint(key):
+                return self._get_hint(key, holder)
             case "GET" | "HEAD", None:
                 return self._get(request, key)
             case "PUT", None:
@@ -167,6 +169,16 @@ class StandIn:
             )
         return _xml("ListBucketResult", body)
 
+    def _get_hint(self, key: str, holder: str | None) -> Reply:
+        try:
+            file, status = self._disk.open(key)
+        except FileNotFoundError:
+            raise _no_such_object() from None
+        content = os.pread(file.fileno(), 4 * HINT_BYTES, 0)
+        if content[HINT_BYTES:] not in (b"", (holder or "").encode()):
+            raise _no_such_object()
+        return Reply(200, content[:HINT_BYTES], _headers_of(status))
+
     def _get(self, request: Request, key: str) -> Reply | None:
         try:
             file, status = self._disk.open(key)
@@ -174,7 +186,7 @@ class StandIn:
             raise _no_such_object() from None
         if self._bad_spots.is_unreadable(key, file.fileno()):
             raise Refusal(HTTPStatus.NOT_FOUND, "the origin's disk cannot read this object")
-        headers = {"etag": _etag(status), "last-modified": formatdate(status.st_mtime, usegmt=True)}
+        headers = _headers_of(status)
         at, end = 0, status.st_size
         if asked := request.headers.get("range"):
             at, end = range_in(asked, status.st_size)
@@ -211,6 +223,8 @@ class StandIn:
         try:
             for at, block in self._blocks(request, 0):
                 draft.write(at, block)
+            if holder and is_hint(key):
+                draft.write(HINT_BYTES, memoryview(holder.encode()))
             if copy := copy_at(key):
                 self._pass_rights.note_record(copy)
                 if holder and not is_true(copy, draft, self._disk):
@@ -276,6 +290,10 @@ def _read_tokens(path: str, stamp: object) -> list[str]:
     tokens = tokens_in(path)
     log.info("%s holds %d tokens; comments and lines that are no token are ignored", path, len(tokens))
     return tokens
+
+
+def _headers_of(status: os.stat_result) -> dict[str, str]:
+    return {"etag": _etag(status), "last-modified": formatdate(status.st_mtime, usegmt=True)}
 
 
 def _etag(status: os.stat_result) -> str:

@@ -10,7 +10,7 @@ from tests.support.origin.stand_in import may_read, noise, origin_in_loop, read_
 from weightline.common.config import OriginAccess
 from weightline.net.pki.tokens import tokens_in
 from weightline.origin import layout
-from weightline.origin.errors import Denied, TooSlow
+from weightline.origin.errors import Denied, Gone, TooSlow
 from weightline.origin.layout import Kind, ObjectLink
 from weightline.origin.machine_tokens import machine_token
 from weightline.origin.passes import pass_for
@@ -121,3 +121,22 @@ async def test_a_record_cannot_make_a_purge_delete_another_object(origin, tmp_pa
     await admin.bucket.put(link.key, msgspec.msgpack.encode(record))
     await admin.purge(purged, [kept])
     assert await read_all(origin.reader(), kept.files) == {"w": noise(SIZES[1])}
+
+
+async def test_a_publishers_hint_is_given_to_nobody_else(origin):
+    key, sha256 = layout.hint_key("an object in a bucket"), noise(32)
+    await publisher(origin).bucket.create(key, sha256)
+    assert await publisher(origin).bucket.get(key) == sha256
+    token = pass_for("b" * 32, None, origin.admin_token, time.time())
+    for other in origin.writer(), Origin(OriginAccess(url=origin.url), token=token):
+        with pytest.raises(Gone):
+            await other.bucket.get(key)
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="a pass can read every file at the origin"
+)
+async def test_a_publisher_cannot_read_weights_that_it_never_had(origin, tmp_path):
+    _, copy = await saved_copy(origin.writer(), tmp_path, SIZES[1], "search/chat:1")
+    with pytest.raises((Denied, Gone)):
+        await publisher(origin).bucket.get(layout.data_key(copy.id))

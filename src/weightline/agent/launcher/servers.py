@@ -247,6 +247,9 @@ class Servers:
             held.close()
             self._tasks.create_task(self._end_serverless(start_id, reason or TOLD_TO_STOP))
 
+    def models_folders(self) -> list[str]:
+        return [folder for each in self._supervisors.values() if (folder := each.models_folder)]
+
     def kill(self, start_id: str) -> None:
         if supervisor := self._supervisors.get(start_id):
             supervisor.kill()

@@ -24,7 +24,7 @@ from weightline.agent.launcher.exit_reasons import (
 )
 from weightline.agent.launcher.hooks import ON_LOAD
 from weightline.agent.launcher.keeper_handle import Keeper
-from weightline.agent.launcher.keeper_record import Notes, Stage
+from weightline.agent.launcher.keeper_record import MODELS, Notes, Stage
 from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import CleanUp, Launched
 from weightline.agent.launcher.ports import ServerNetwork
@@ -32,6 +32,7 @@ from weightline.agent.launcher.probes import PROBE_TIMEOUT_S, Failure, Probe
 from weightline.agent.launcher.server_loads import FIRST_LOAD, ServerLoads
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.agent.launcher.standstill import Standstill
+from weightline.agent.launcher.view import STAGE
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events
 from weightline.policy.agent.actions import MoveLoad, NoteWishes
@@ -106,6 +107,12 @@ class Supervisor:
     @property
     def awaits_launch(self) -> bool:
         return self._launched.prestarted_at is not None and not self._keeper.notes.launched
+
+    @property
+    def models_folder(self) -> str | None:
+        """Where the agent can see the copies that are mounted for the server."""
+        parent = self._keeper.notes.parent
+        return f"/proc/{parent}/root{STAGE}{MODELS}" if parent else None
 
     async def first_probe(self) -> None:
         """An adopted server may have hung while no agent ran, so it counts as healthy only if it answers."""

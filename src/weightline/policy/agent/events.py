@@ -430,6 +430,13 @@ class CopyMissed(Data):
     version: str
 
 
+class WrongBytesServed(Data):
+    """A server has a wrong file in a folder of this version that is no longer the store's."""
+
+    version: str
+    path: str
+
+
 class MountsDeleted(Data):
     """These targets show none of the store's folders, and those of these versions were deleted in use."""
 
@@ -493,6 +500,7 @@ Event = (
     | ForeignFilesMeasured
     | DamageSuspected
     | CopyMissed
+    | WrongBytesServed
     | Confirming
     | LookedElsewhere
     | MeetingChosen

@@ -358,6 +358,9 @@ class AgentState:
                 self.store.usage.count_foreign(event.bytes)
             case events.DamageSuspected():
                 self.verifier.suspect(event.digest, now)
+            case events.WrongBytesServed():
+                if copy := self.store.usage.copies.get(event.version):
+                    self.store.condemn(copy, f"a server's {event.path} does not match its checksum")
             case events.CopyMissed():
                 self.verifier.look_for(event.version, now)
             case events.LookedElsewhere() | events.Confirming():

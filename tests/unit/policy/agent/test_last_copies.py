@@ -5,6 +5,7 @@ import pytest
 from tests.support.agent.fake_agent import manifest_of
 from tests.support.agent.scene import MB, Scene
 from weightline.policy.agent import events, last_copies, layout
+from weightline.records.custody import CustodyOrders
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 
@@ -316,3 +317,14 @@ def test_another_last_copy_is_asked_about_beside_a_read_that_crawls(scene, asked
     scene.agent.tell(events.Confirming("old:1", read))
     pass_time(scene, 10)
     assert asked == ["old:1", *others]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a marked copy waits only for the quick look")
+def test_a_marked_copy_stays_if_the_read_of_the_other_victim_finds_rot(scene):
+    scene.custody = CustodyOrders(evictable=("newer:1",))
+    scene.queue(manifest_of("huge:1", huge=900 * MB))
+    pass_time(scene, 1)
+    scene.agent.tell(events.Tick(orders_age_s=0.0))
+    scene.agent.tell(events.Confirming("old:1", MB, 0))
+    answer(scene, "old:1", lost=("old",))
+    assert scene.inventory == ("newer:1", "old:1")
