@@ -3,8 +3,10 @@
 A fleet has a version even if none of its present sites has imported it, and so none has left a note.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from functools import cache, partial
+
+from msgspec.structs import replace
 
 from weightline.etcd.lasting import Lasting
 from weightline.origin.bucket import Bucket
@@ -15,12 +17,15 @@ from weightline.records.versions import Version
 
 
 class OtherFleet:
-    def __init__(self, site: Site, me: Site | None, lists: Mapping[str, Lasting], bucket: Bucket) -> None:
+    def __init__(
+        self, site: Site, me: Site | None, lists: Mapping[str, Lasting], bucket: Bucket, gone: Collection[str]
+    ) -> None:
         """`site` is any site's own record. That site may not have heard of its removal."""
         known = {site.name: site}
         known |= {
             s.name: s for s in news_in(known, (s for each in lists.values() for s in each.sites.values()))
         }
+        known |= {s.name: replace(s, removed=True) for s in known.values() if f"{s.name}.{s.tenure}" in gone}
         members = {(each.fleet, each.name, each.tenure) for each in known.values() if not each.removed}
         is_other = len(known) > 1 and not (me and (me.fleet, me.name, me.tenure) in members)
         self.lists = {
@@ -47,6 +52,10 @@ class OtherFleet:
         return self.is_former if contents is None else bool(contents)
 
 
-def other_fleets(me: Site | None, lists: Mapping[str, Lasting], bucket: Bucket) -> list[OtherFleet]:
+def other_fleets(
+    me: Site | None, lists: Mapping[str, Lasting], bucket: Bucket, removed: Mapping[str, set[str]]
+) -> list[OtherFleet]:
+    """`removed` has, by fleet, the removals that sites have noted before they moved to another."""
     sites = {site.fleet: site for site in (*(own_site(each.sites) for each in lists.values()), me) if site}
-    return [fleet for site in sites.values() if (fleet := OtherFleet(site, me, lists, bucket)).lists]
+    fleets = (OtherFleet(site, me, lists, bucket, removed.get(site.fleet, ())) for site in sites.values())
+    return [fleet for fleet in fleets if fleet.lists]

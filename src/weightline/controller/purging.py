@@ -148,6 +148,7 @@ async def delete_files(
     freed = 0
     if doomed := [manifests[name] for name in users if not users[name]]:
         spared = [*others, *(manifests[name] for name in users if users[name])]
+        spared += await core.origin.unheld_beyond([each.version for each in (*doomed, *spared)])
         freed = await core.origin.purge(doomed[0], spared, core.now(), *doomed[1:])
         await abort_old_uploads(core.origin.bucket.access, core.now())
     return Purged(manifest.version, freed, users[manifest.version])
@@ -159,7 +160,8 @@ async def _other_users(
     """Force overrules all but a fleet from which this site was removed."""
     if ((me := core.sites.me) is None and force) or not versions:
         return dict.fromkeys(versions, ())
-    revived = (await neighbours.read(core.origin.bucket))[neighbours.OUTLIVED]
+    told = await neighbours.read(core.origin.bucket)
+    revived = told[neighbours.OUTLIVED]
     own = core.recovery.saver_ids().union(consenting)
     own -= {cluster for cluster, heirs in revived.items() if heirs & own}
     savers = dict(zip(versions, await in_parallel(core.origin.savers_of, versions), strict=True))
@@ -167,9 +169,8 @@ async def _other_users(
     if unnoted := {name for name, each in lists.items() if not each.has_noted_all} - _lost(lists, revived):
         doubts = await in_parallel(partial(neighbours.may_lack_notes, core.origin), versions)
         savers |= {version: savers[version] | unnoted for version in compress(versions, doubts)}
-    fleets = other_fleets(
-        me, {name: lists[name] for name in lists.keys() - _lost(lists, revived)}, core.origin.bucket
-    )
+    living = {name: lists[name] for name in lists.keys() - _lost(lists, revived)}
+    fleets = other_fleets(me, living, core.origin.bucket, told[neighbours.REMOVED])
 
     async def users_beside(version: str) -> tuple[str, ...]:
         noted, users = users_of(version, savers[version], lists, own, revived), set[str]()

@@ -131,7 +131,9 @@ class Recovery:
         if settings := dict(_settings_in(transitions, seen)):
             facts = facts.merged(Lasting(settings=settings))
         if any(type(new) is Site for _, new in transitions):
-            facts = facts.merged(Lasting(sites=dict(catalog.state.sites)))
+            facts = facts.merged(
+                Lasting(sites=dict(catalog.state.sites), rulings=dict(catalog.state.rulings))
+            )
         if facts != Lasting(self._lasting.cluster):
             self.remember(facts)
 
@@ -470,14 +472,16 @@ def _commands_for(facts: Lasting, state: CatalogState, generation: int) -> Itera
 
     Commit each before taking the next, which depends on `state`.
     """
-    rulings = [r for name, r in facts.rulings.items() if r.merged(own := state.rulings.get(name)) != own]
+    in_force = facts.rulings_among(state.sites)
+    rulings = [r for name, r in in_force.items() if r.merged(own := state.rulings.get(name)) != own]
     for first in range(0, len(rulings), MOST_RULINGS):
         yield commands.HearRulings(tuple(rulings[first : first + MOST_RULINGS]))
     standing = tuple(filter(state.news_in, facts.standing))
     for first in range(0, len(standing), MOST_RULINGS):
         yield commands.HearRulings((), facts=standing[first : first + MOST_RULINGS])
     if membership.changes_for(state.sites, facts.sites):
-        yield commands.MergeSites(tuple(facts.sites.values()))
+        void = state.rulings.keys() - in_force if membership.has_moved(state.sites, facts.sites) else ()
+        yield commands.MergeSites(tuple(facts.sites.values()), void=tuple(sorted(void)))
     for name in sorted(facts.retired & state.versions.keys()):
         if not state.versions[name].retired:
             yield commands.RetireVersion(name, force=True)

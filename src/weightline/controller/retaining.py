@@ -86,13 +86,13 @@ class Retainer:
                     some = view.due[first : first + MOST_AT_ONCE]
                     problems = await asyncio.gather(*(self._withdraw(name, rule) for name in some))
                     view = replace(view, problem=next(filter(None, problems), view.problem))
-                gone = {n: None for n in view.due if (known := self._state.versions.get(n)) and known.purged}
+                gone = dict.fromkeys(filter(self._is_purged, view.due))
                 views.append(replace(view, purged=(*gone,), due=tuple(n for n in view.due if n not in gone)))
             ruled = (name for model in self._state.retention for name in self._state.tags.get(model, ()))
             if uncleared := [
                 each for each in map(self._state.versions.get, ruled) if each and each.uncleared
             ]:
-                if agreed := [each for each in uncleared if self._is_purged_for_all(each.name)]:
+                if agreed := [each for each in uncleared if self._is_purged(each.name)]:
                     await purging.clear(self._core, agreed)
                 for first in range(0, len(uncleared), MOST_AT_ONCE):
                     names = (each.name for each in uncleared[first : first + MOST_AT_ONCE])
@@ -173,10 +173,7 @@ class Retainer:
             return
         if not core.catalog.recovering and all(map(core.sites.is_reachable, nearest_trusted(core.sites))):
             purged = [
-                name
-                for rule in rules
-                for name in state.tags.get(rule.name, ())
-                if self._is_purged_for_all(name)
+                name for rule in rules for name in state.tags.get(rule.name, ()) if self._is_purged(name)
             ]
             keys = await whole_sizes(core.origin.bucket, layout.VERSIONS)
             for name in (name for name in purged if layout.version_key(name) in keys):
@@ -185,13 +182,10 @@ class Retainer:
             self._rechecked = occasion
 
     def _is_purged(self, name: str) -> bool:
-        fate = self._state.versions.get(name) or self._state.rulings.get(name)
-        return fate is not None and fate.purged
-
-    def _is_purged_for_all(self, name: str) -> bool:
-        """What a site purged before it joined, or while it was removed, is no rule's to finish."""
+        """For all. What a site purged before it joined, or while it was removed, is a tag like any other."""
         ruling = self._state.rulings.get(name)
-        return bool(ruling and ruling.purged) if self._core.names.are_shared else self._is_purged(name)
+        fate = ruling if self._core.names.are_shared else self._state.versions.get(name) or ruling
+        return fate is not None and fate.purged
 
     def _to_look_at(self, rule: Retention) -> list[str]:
         """Its tags that are not purged, if there are more than it keeps in any case."""
@@ -261,6 +255,7 @@ class Retainer:
         # An earlier release's restore saved them again in any order, and left no other trace of that.
         late = {v.name for v in undated if v.published_at > self._claimed_at.get(v.name, 0.0) + SAVE_S}
         tags = tags_in(self._state, names, core.now())
+        tags = [replace(tag, purged=self._is_purged(tag.name)) if tag.purged else tag for tag in tags]
         return [replace(tag, age=(tag.age[0], 0.0)) if tag.age and tag.name in late else tag for tag in tags]
 
     async def _date(self, version: Version) -> None:

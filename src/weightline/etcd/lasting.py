@@ -148,6 +148,10 @@ class Lasting(Data):
         revoked = (replace(token, revoked=True) for token in self.revoked_tokens.values())
         return [*self.retention.values(), *self.teams.values(), *revoked]
 
+    def rulings_among(self, sites: dict[str, Site]) -> dict[str, Ruling]:
+        """Rulings are a fleet's. A list from after a move to another fleet has those that still hold."""
+        return {} if membership.has_moved(self.sites, sites) else self.rulings
+
     def merged(self, newer: "Lasting") -> "Lasting":
         """If the two are of different clusters, only `newer` counts."""
         if self.cluster and newer.cluster and self.cluster != newer.cluster:
@@ -175,7 +179,7 @@ class Lasting(Data):
             claimants=self.claimants | newer.claimants,
             seals=self.seals | newer.seals,
             sites=membership.merged(self.sites, newer.sites) if newer.sites else self.sites,
-            rulings=_joined(self.rulings, newer.rulings),
+            rulings=_joined(self.rulings_among(newer.sites), newer.rulings_among(self.sites)),
             retention=_joined(self.retention, newer.retention),
             teams=_joined(self.teams, newer.teams),
             revoked_tokens=_joined(self.revoked_tokens, newer.revoked_tokens),

@@ -16,7 +16,7 @@ from weightline.records.attachments import Binding
 from weightline.records.catalog import Change, Deletion
 from weightline.records.machines import Duty, Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, Reason
-from weightline.records.rulings import with_revocations
+from weightline.records.rulings import Ruling, with_revocations
 from weightline.records.sites import Invitation
 from weightline.records.starts import EndedStart, Start, State
 from weightline.records.versions import Version
@@ -52,6 +52,8 @@ def reconcile(
     """Drops what a lost write may have changed, and repeats the lasting facts. It names no record twice."""
     enrolments, forgotten = _enrolments(state, facts, lost_keys)
     yield from (each for each in enrolments if each != state.enrolments.get(each.name))
+    if membership.has_moved(state.sites, facts.sites):
+        yield from (Deletion(Ruling, name) for name in state.rulings if name not in facts.rulings)
     yield from membership.changes_for(state.sites, facts.sites)
     standing = with_revocations(facts.standing, state.tokens, scopes_of(state.sites) + scopes_of(facts.sites))
     yield from filter(None, map(state.news_in, standing))

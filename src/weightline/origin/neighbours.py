@@ -15,6 +15,8 @@ CLUSTERS = f"{layout.FORMAT}/clusters"
 TAKEN_OVER = "taken-over-by"
 OUTLIVED = "at-work-after"
 """The id of its heir follows each of these two."""
+REMOVED = "removed"
+"""This one is about a fleet. The name and tenure of a site follow it."""
 
 
 def key_of(cluster: str, fact: str, heir: str) -> str:

@@ -366,7 +366,14 @@ class Origin:
         saved = await self.saved_beyond(known, note_damage)
         return [(each.claim.manifest, each.claim.gpus) for each in saved if each.purged == purged]
 
-    async def saved_beyond(self, known: Collection[str], note_damage: bool = True) -> list[Saved]:
+    async def unheld_beyond(self, known: Collection[str]) -> list[Manifest]:
+        """The files of other versions than `known` that are not purged, and whose holds are lost."""
+        saved = await self.saved_beyond(known, note_damage=False, only_unheld=True)
+        return [all_stored(each.claim.manifest, each.claim.delta) for each in saved if not each.purged]
+
+    async def saved_beyond(
+        self, known: Collection[str], note_damage: bool = True, only_unheld: bool = False
+    ) -> list[Saved]:
         """Every other version than `known`, whichever cluster has saved it."""
         listed = await whole_sizes(self.bucket, layout.VERSIONS)
         listed |= await whole_sizes(self.bucket, layout.SPARES)
@@ -374,6 +381,9 @@ class Origin:
         if not keys:
             return []
         held = {key.rpartition("/")[0] for key in await whole_sizes(self.bucket, layout.HOLDS, strict=True)}
+        if only_unheld:
+            settled = set(map(layout.name_hash_in, held.union(k for k in listed if k.endswith(".purged"))))
+            keys = {key for key in keys if layout.name_hash_in(key) not in settled}
 
         async def is_purged(manifest: Manifest) -> bool:
             if layout.purged_key(manifest.version) in listed:

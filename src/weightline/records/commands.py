@@ -321,6 +321,8 @@ class MergeSites(Data, tag=True):
     sites: tuple[Site, ...]
     told_by: tuple[str, int] | None = None
     """The name and tenure of the site whose word they are. Without it they are this cluster's own."""
+    void: tuple[str, ...] = ()
+    """The versions whose rulings stay behind, in the fleet from which this cluster thereby moves."""
 
 
 class DescribeSite(Data, tag=True):

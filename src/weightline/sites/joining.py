@@ -52,6 +52,7 @@ class Joining:
         self.is_reachable: Callable[[str], bool]
         self.require_unadmitted: Callable[[str], Awaitable[None]]
         self.declare_retirements: Callable[[bool], Awaitable[None]]
+        self.leave_for: Callable[[str], Awaitable[tuple[str, ...]]]
         self.begin_register: Callable[[], Awaitable[None]]
 
     async def invite(self, terms: InvitationBody, now: float) -> InvitationToken:
@@ -98,11 +99,13 @@ class Joining:
             if not token.guest:
                 await self._check_origin(token)
             since = max(now, me.since + 1 if me else 0)
+            is_moving = me and me.fleet != token.fleet and len(home.known) > 1 and not token.guest
+            void = await self._at_origin(self.leave_for(token.fleet)) if is_moving else ()
             sites = await self._apply(token, Join(replace(wanted, since=since)))
             if not token.guest and not (me and self._has_neighbours(me)):
                 await self.declare_retirements(False)
             await home.submit(
-                MergeSites(tuple(replace(site, own=site.name == wanted.name) for site in sites))
+                MergeSites(tuple(replace(site, own=site.name == wanted.name) for site in sites), void=void)
             )
             if not home.me or (home.me.fleet, home.me.name) != (token.fleet, wanted.name):
                 message = f"this cluster was renamed meanwhile; remove {wanted.name} and join again"
@@ -231,8 +234,7 @@ class Joining:
             if invitation and invitation.guest and not invitation.site:
                 await self.require_unadmitted(site.name)
             await self._claim(site)
-        is_founder = home.me is not None and (home.me.fleet, home.me.tenure) == (home.catalog.cluster, 0)
-        if is_founder or len(home.known) == 1:
+        if membership.is_founder(home.known, home.catalog.cluster) or len(home.known) == 1:
             await self.declare_retirements(True)
         await home.submit(AdmitSite(channel.peer.name, site))
         await self._secure()

@@ -2,9 +2,8 @@
 
 from collections.abc import Callable
 from functools import cache, partial
-from itertools import compress
 
-from weightline.origin import layout
+from weightline.origin import layout, neighbours
 from weightline.origin.listing import whole_sizes
 from weightline.origin.register import Shelf, shelf_of
 from weightline.origin.store import Origin
@@ -35,6 +34,7 @@ class Newcomers:
         sites.serve(ADMITS, lambda _, guest: self._admits(guest))
         sites.joining.require_unadmitted = self._require_unadmitted
         sites.joining.declare_retirements = self._declare_retirements
+        sites.joining.leave_for = self._leave_for
 
     async def _require_unadmitted(self, guest: str) -> None:
         """For a guest that chooses its own name, which must not give it what was meant for another."""
@@ -55,11 +55,24 @@ class Newcomers:
         beyond = await self._origin.saved_beyond(set(self._catalog.state.versions), note_damage=False)
         return any(guest in each.claim.terms.guests for each in beyond)
 
-    async def _registered(self, names: list[str]) -> set[str]:
-        """Those that this site's latest fleet has, which include what it saved before it had a name."""
-        shelves = cache(partial(Shelf, self._origin.bucket, self._sites.me.fleet if self._sites.me else ""))
+    async def _registered(self, fleet: str, names: list[str]) -> set[str]:
+        """Those that the fleet may have, which include what its sites saved before they had a name."""
+        shelves = cache(partial(Shelf, self._origin.bucket, fleet))
         found = await in_parallel(lambda name: shelves(shelf_of(name)).contents_of(name), names)
-        return set(compress(names, found))
+        return {name for name, contents in zip(names, found, strict=True) if contents != ()}
+
+    async def _leave_for(self, fleet: str) -> tuple[str, ...]:
+        """Gives the versions of that other fleet, on which the present one's rulings must not bind it.
+
+        This site may be the last to know of a removal, and is about to forget it. So it tells the origin.
+        """
+        state, bucket = self._catalog.state, self._origin.bucket
+        removed = (site for site in state.sites.values() if site.removed)
+        notes = [neighbours.key_of(s.fleet, neighbours.REMOVED, f"{s.name}.{s.tenure}") for s in removed]
+        await in_parallel(lambda key: bucket.put(key, b""), notes)
+        keys = await whole_sizes(bucket, layout.VERSIONS) if state.rulings else {}
+        whole = [name for name in state.rulings if layout.purged_key(name) not in keys]
+        return tuple(sorted(await self._registered(fleet, whole)))
 
     async def _declare_retirements(self, of_all: bool) -> None:
         """Turns what this cluster has retired on its own into rulings, for the sites that it is to have.
@@ -77,8 +90,8 @@ class Newcomers:
             return
         keys = await whole_sizes(self._origin.bucket, layout.VERSIONS)
         savers, had_others = layout.savers_in(keys), len(state.sites) > 1
-
-        fleets = await self._registered([version.name for version in retired] if had_others else [])
+        fleet = self._sites.me.fleet if self._sites.me else ""
+        fleets = await self._registered(fleet, [version.name for version in retired] if had_others else [])
 
         def is_gone(version: Version) -> bool:
             return version.purged and layout.purged_key(version.name) in keys

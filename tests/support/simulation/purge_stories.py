@@ -37,8 +37,8 @@ async def _join(world: SharedNames, site: SimulatedSite, inviter: str) -> None:
     await asyncio.sleep(QUIET_S)
 
 
-async def _save(world: SharedNames, site: SimulatedSite, name: str) -> None:
-    body = VersionBody((world._upload("w", name.encode()),), warm=0)
+async def _save(world: SharedNames, site: SimulatedSite, name: str, like: str = "") -> None:
+    body = VersionBody((world._upload("w", (like or name).encode()),), warm=0)
     await site.insist(lambda core: versions.save_version(site.api_of(core), name, body, None))
 
 
@@ -54,6 +54,23 @@ async def _retain(site: SimulatedSite, last: int) -> None:
 
 def _is_deleted(world: SharedNames, name: str) -> bool:
     return layout.purged_key(name) in world.store.objects
+
+
+async def _pair(world: SharedNames) -> tuple[SimulatedSite, SimulatedSite]:
+    """The founder has saved `m:1`, which the other has yet to import."""
+    a, b = await _found(world, await _cluster(world, "a")), await _cluster(world, "b")
+    await _save(world, a, "m:1")
+    await _join(world, b, "a")
+    return a, b
+
+
+async def _remove(world: SharedNames, name: str, by: str) -> None:
+    await world.fleet.remove(name, by)
+    await asyncio.sleep(QUIET_S)
+
+
+def _keys_in(world: SharedNames, folder: str) -> set[str]:
+    return {key for key in world.store.objects if key.startswith(folder)}
 
 
 async def a_rule_does_not_spread_what_its_site_purged_before_it_joined(world: SharedNames) -> None:
@@ -104,6 +121,68 @@ async def a_tag_is_as_new_as_its_publish_even_if_a_neighbour_saved_it_earlier(wo
     assert [name for name, version in live.state.versions.items() if version.purged] == ["m:b"]
 
 
+async def a_fleets_purge_does_not_follow_a_site_into_another_fleet(world: SharedNames) -> None:
+    (a, b), c = await _pair(world), await _found(world, await _cluster(world, "c"))
+    await _save(world, c, "m:1")
+    await _save(world, b, "gone:1")
+    for name in ("m:1", "gone:1"):
+        await _purge(a, name)
+    backup = await b.back_up()
+    await _remove(world, "b", by="a")
+    await _join(world, b, "c")
+    assert set(c.state.rulings) == {"gone:1"}
+    b.lose_disks(b.controllers)
+    await asyncio.sleep(1)
+    await b.restore(backup)
+    await asyncio.sleep(QUIET_S)
+    assert world.fleet.is_linked("b", "c") and set(b.state.rulings) == set(c.state.rulings) == {"gone:1"}
+    assert not (c.state.versions["m:1"].retired or _is_deleted(world, "m:1"))
+
+
+async def a_founder_that_returns_under_another_name_no_longer_retires_for_all(world: SharedNames) -> None:
+    a, b = await _pair(world)
+    await _remove(world, "a", by="b")
+    await _purge(a, "m:1")
+    await world.fleet.join(a, await world.fleet.invite("b", "z"))
+    await _join(world, await _cluster(world, "c"), "z")
+    assert "c" in b.state.sites and not b.state.rulings
+
+
+async def a_purge_spares_the_files_of_a_claim_whose_hold_is_lost(world: SharedNames) -> None:
+    a, b = await _cluster(world, "a"), await _cluster(world, "b")
+    await _save(world, a, "m:1")
+    files = _keys_in(world, layout.FILES)
+    for hold in _keys_in(world, layout.HOLDS):
+        del world.store.objects[hold]
+    await _save(world, b, "twin:1", like="m:1")
+    await _purge(b, "twin:1")
+    assert files and files <= _keys_in(world, layout.FILES)
+    await _purge(a, "m:1")
+    assert not _keys_in(world, layout.FILES)
+
+
+async def a_site_that_has_closed_keeps_no_files_once_the_last_other_has_moved(world: SharedNames) -> None:
+    (a, b), c = await _pair(world), await _found(world, await _cluster(world, "c"))
+    b.kill()
+    await _remove(world, "b", by="a")
+    await _join(world, a, "c")
+    await _save(world, a, "m:2")
+    await _retain(c, 1)
+    assert _is_deleted(world, "m:1")
+
+
+async def a_rule_lets_an_older_tag_go_that_a_site_has_purged_for_itself(world: SharedNames) -> None:
+    a, b = await _found(world, await _cluster(world, "a")), await _cluster(world, "b")
+    for site, name in ((b, "m:1"), (a, "m:1"), (a, "m:2"), (a, "m:3"), (b, "m:3")):
+        await _save(world, site, name)
+    for name in ("m:1", "m:3"):
+        await _purge(b, name)
+    await _join(world, b, "a")
+    await _retain(b, 1)
+    assert [name for name, version in a.state.versions.items() if version.retired] == ["m:1"]
+    assert _is_deleted(world, "m:1")
+
+
 PURGES: dict[str, Story] = {
     story.__name__: story
     for story in (
@@ -111,5 +190,10 @@ PURGES: dict[str, Story] = {
         a_fleet_keeps_what_its_removed_founder_saved_before_it_had_a_name,
         a_fleet_keeps_what_a_site_purges_after_it_has_moved_to_another,
         a_tag_is_as_new_as_its_publish_even_if_a_neighbour_saved_it_earlier,
+        a_fleets_purge_does_not_follow_a_site_into_another_fleet,
+        a_founder_that_returns_under_another_name_no_longer_retires_for_all,
+        a_purge_spares_the_files_of_a_claim_whose_hold_is_lost,
+        a_site_that_has_closed_keeps_no_files_once_the_last_other_has_moved,
+        a_rule_lets_an_older_tag_go_that_a_site_has_purged_for_itself,
     )
 }

@@ -11,6 +11,7 @@ from weightline.records.catalog import Deletion
 from weightline.records.levels import LEVEL, SITES_LEVEL, require_format
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.rulings import Ruling
 from weightline.records.sites import UNNAMED, Invitation, Site, Standing
 
 
@@ -22,6 +23,8 @@ def apply(cache: SchedulerCache, command: commands.AboutMembership) -> None:
             _merge(cache, *membership.news_in(known, membership.believed(known, name, tenure, command.sites)))
         case commands.MergeSites():
             _merge(cache, *command.sites)
+            for version in filter(cache.state.rulings.get, command.void):
+                cache.write(Deletion(Ruling, version))
         case commands.DescribeSite():
             _describe(cache, command)
         case commands.Invite():

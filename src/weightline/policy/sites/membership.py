@@ -57,6 +57,22 @@ def merged(known: Mapping[str, Site], other: Mapping[str, Site]) -> dict[str, Si
     return {**known, **{site.name: site for site in news_in(known, other.values())}}
 
 
+def has_moved(known: Mapping[str, Site], other: Mapping[str, Site]) -> bool:
+    """Of two of one cluster's own lists, whether the first is of a fleet that it has left for the other's."""
+    ours, theirs = own_site(known), own_site(other)
+    return bool(
+        ours and theirs and len(known) > 1 and ours.fleet != theirs.fleet and ours.since < theirs.since
+    )
+
+
+def is_founder(known: Mapping[str, Site], cluster: str) -> bool:
+    """Whether this cluster has always been in its fleet. One that returns is junior to its former self."""
+    own = own_site(known)
+    if own is None or (own.fleet, own.tenure) != (cluster, 0):
+        return False
+    return not any(site.removed and site.since < own.since for site in known.values())
+
+
 def outlasting(sites: Mapping[str, Site], other: Mapping[str, Site]) -> dict[str, Site]:
     """The same list, dated so that `merged` prefers it to the other."""
     if (own := own_site(sites)) is None:
