@@ -80,7 +80,9 @@ def is_to_be_purged(state: CatalogState, version: Version) -> bool:
 def _age(version: Version) -> tuple[float, float]:
     """A claim of 0.6.0 has no time, so one that a restore has saved again may be of any age."""
     if version.republished_at:
-        return version.republished_at, version.republished_at
+        # The claim came first, whatever the publishing site's clock said.
+        at = max(version.republished_at, version.claimant.at)
+        return at, at
     at = version.claimant.at or version.published_at
     return at, 0.0 if version.claimant.cluster and not version.claimant.at else at
 

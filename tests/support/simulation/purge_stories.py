@@ -1,12 +1,13 @@
 """Stories of clusters that purge, on an origin that they share, before and after they are sites."""
 
 import asyncio
+from unittest.mock import patch
 
 from tests.support.simulation.fleet_stories import STORIES, Story
 from tests.support.simulation.fleet_stories import tell as tell_any
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.names import SharedNames
-from weightline.controller.api import retention, versions
+from weightline.controller.api import retention, saving, versions
 from weightline.origin import layout
 from weightline.records import commands
 from weightline.records.retention import RetentionBody
@@ -183,6 +184,17 @@ async def a_rule_lets_an_older_tag_go_that_a_site_has_purged_for_itself(world: S
     assert _is_deleted(world, "m:1")
 
 
+async def a_slow_clock_does_not_age_a_tag_that_is_published_again(world: SharedNames) -> None:
+    a, b = await _found(world, await _cluster(world, "a")), await _cluster(world, "b")
+    for name in ("m:1", "m:2"):
+        await _save(world, a, name)
+    with patch.object(saving, "time_of_save", return_value=a.state.versions["m:1"].claimant.at - 60):
+        await _save(world, b, "m:2")
+    await _join(world, b, "a")
+    await _retain(a, 1)
+    assert [name for name, version in a.state.versions.items() if version.retired] == ["m:1"]
+
+
 PURGES: dict[str, Story] = {
     story.__name__: story
     for story in (
@@ -195,5 +207,6 @@ PURGES: dict[str, Story] = {
         a_purge_spares_the_files_of_a_claim_whose_hold_is_lost,
         a_site_that_has_closed_keeps_no_files_once_the_last_other_has_moved,
         a_rule_lets_an_older_tag_go_that_a_site_has_purged_for_itself,
+        a_slow_clock_does_not_age_a_tag_that_is_published_again,
     )
 }
