@@ -5,7 +5,7 @@ import pytest
 from tests.support.simulation.running import run
 
 MEMBERSHIP_BREAKAGES = {
-    "restore": "lasting.membership = SimpleNamespace(merged=lambda *_: {})",
+    "restore": "lasting.membership = SimpleNamespace(merged=lambda *_: {}, has_moved=membership.has_moved)",
     "lie": "membership.believed = roster.believed = lambda known, sender, tenure, heard: list(heard)",
     "contest": "joining.Joining._claim = lambda *_: asyncio.sleep(0)",
     "drill": "recovery.Recovery.is_drill = False",
