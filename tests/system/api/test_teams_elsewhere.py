@@ -1,5 +1,7 @@
 """A team's quota follows its work into a guest, and its log shows what others do to that work."""
 
+import pytest
+
 from tests.support.clusters.local import eventually, publish
 from tests.support.clusters.sites import MIXED, await_state, run_in
 from tests.support.clusters.teams import client_with
@@ -15,6 +17,15 @@ def test_a_forwarded_start_keeps_to_its_teams_quota_in_a_guest(up):
         with client_with(lab, admin.make_token("scaler", "start", team="ads").token) as ads:
             starts = ads.at("rented").start("public:1", 3, gpus=1)
             assert [each.state is State.REFUSED for each in starts] == [False, True, True]
+
+
+@pytest.mark.xfail(strict=True, reason="a repair is logged only if the version was known to be damaged")
+def test_a_repair_of_a_version_that_seems_sound_is_logged(up):
+    lab = up(controllers=1, machines=1)
+    folder = publish(lab, "chat:1", warm=0)
+    with lab.client() as admin, client_with(lab, admin.make_token("operator", "admin").token) as operator:
+        operator.publish("chat:1", folder, repair=True)
+        assert [each.action for each in admin.changes() if each.principal == "operator"] == ["publish"]
 
 
 def test_a_team_sees_a_repair_and_writes_to_its_start_and_its_quota(up):
