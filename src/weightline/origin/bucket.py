@@ -304,7 +304,25 @@ class Bucket:
     async def _request(self, key: str, options: "GetOptions", object_bytes: int = 0) -> "GetResult":
         store = await self._open()
         start, end = asked if isinstance(asked := options.get("range"), tuple) else (0, 0)
-        return await self.hedged(lambda: store.get_async(key, options=options), end - start, object_bytes)
+        try:
+            return await self.hedged(lambda: store.get_async(key, options=options), end - start, object_bytes)
+        except FileNotFoundError as error:
+            # A reply to HEAD never says who sent it.
+            is_doubted = not (self._is_linked or options.get("head") or "<Code>" in str(error))
+            if self._is_object_storage and is_doubted and await self._may_have(store, key):
+                raise self._answered_by_a_proxy() from None
+            raise
+
+    async def _may_have(self, store: "ObjectStore", key: str) -> bool:
+        pages = store.list(key.rpartition("/")[0], offset=key[:-1], chunk_size=PAGE_KEYS)
+        try:
+            return any(meta["path"] == key for meta in await _uncancelled(anext(pages, None)) or ())
+        except Exception:
+            return True
+
+    def _answered_by_a_proxy(self) -> Passing:
+        message = f"cannot use {self.access.url}: a proxy, and not the object store, answered 404"
+        return Passing(self._trouble, message)
 
     async def _route(self) -> None:
         try:
@@ -427,8 +445,7 @@ class Bucket:
                 raise WeightlineError(self._trouble, f"cannot open {self.access.url}: {error}") from None
             # No listing bears out the absence of an object in place, so the store itself must have said it.
             if self._is_linked and "<Code>" not in str(error):
-                message = f"cannot use {self.access.url}: a proxy, and not the object store, answered 404"
-                raise WeightlineError(self._trouble, message) from None
+                raise self._answered_by_a_proxy() from None
             raise Gone("is gone") from None
         except PreconditionError:
             raise Gone("has changed") from None

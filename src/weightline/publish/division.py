@@ -30,7 +30,7 @@ class Division(Data):
     machines: int = 1
     parts: Parts = ()
     gpus: int | None = None
-    """How many of an engine's ranks each machine gets, if the layout has settled the parts."""
+    """How many of an engine's ranks each machine gets, if the layout has ranks."""
 
 
 class Divider:
@@ -109,7 +109,9 @@ class Divider:
 
 def _by_layouts(machines: int, layouts: Sequence[Verdict]) -> Division:
     """An engine's ranks are GPUs. Launchers number them machine by machine."""
-    divided = [verdict for verdict in layouts if len(verdict.ranks) > 1] if machines > 1 else []
+    divided = [verdict for verdict in layouts if len(verdict.ranks) > 1]
+    if machines == 1:
+        return Division(gpus=max((len(each.ranks) for each in divided), default=None))
     parts: list[list[str]] = [[] for _ in range(machines)]
     for verdict in divided:
         gpus, odd = divmod(len(verdict.ranks), machines)

@@ -22,7 +22,7 @@ from weightline.publish.formats import (
     needs_header,
     read_contents,
 )
-from weightline.publish.formats.base import Consumer
+from weightline.publish.formats.base import ERROR_PAGE, Consumer
 from weightline.publish.formats.safetensors import MAX_HEADER_BYTES
 from weightline.publish.layouts import read_layouts, states_a_layout
 from weightline.publish.layouts.base import Finding, Listing, Verdict, beside
@@ -46,11 +46,6 @@ _BLOB = re.compile(r"(^|/)sha256[-:][0-9a-f]{64}$")
 """Ollama keeps GGUF files under such names."""
 _POINTER_SIZES = range(100, 300)
 _POINTER = re.compile(rb"version https://git-lfs\.github\.com/spec/v1\r?\n")
-_ERROR_PAGE = re.compile(
-    rb'(\xef\xbb\xbf)?\s*(<!doctype html|<html|(<\?xml[^>]*>\s*)?<error>|\{\s*"errors?"\s*:'
-    rb"|(404:? |entry |repository )?not found|invalid (username|credentials)|access to model )",
-    re.IGNORECASE,
-)
 _HEAD_BYTES = 4096
 _AT_ONCE = 16
 
@@ -197,7 +192,7 @@ async def _feed(source: Source, file: SourceFile, start: int, end: int, consume:
 
 
 def _check_beginning(name: str, head: bytes) -> None:
-    if _ERROR_PAGE.match(head):
+    if ERROR_PAGE.match(head):
         raise BrokenFile("is an error page, not weights")
     if needs_header(name) and not head:
         raise BrokenFile("is empty")

@@ -23,7 +23,8 @@ _VARIANT = re.compile(
 )
 """A date, a piece, a checksum, a precision, or a copy that somebody keeps."""
 _ANY_PART = re.compile(
-    r"(.+?)(?:_?\.(?:aria2|crdownload|gstmp|incomplete)|\.(?=[a-z]*\d)[a-z\d]{5,8}\.partial)"
+    r"(.+?)(?:_?\.(?:aria2|(?:cr|fdm|op)download|gstmp|incomplete|filepart|lftp-pget-status|!qB|!ut|bc!)"
+    r"|\.(?=[a-z]*\d)[a-z\d]{5,8}\.partial)"
     r"|\.azDownload-[\da-f-]{36}-(.+)|\.(.+)\.(?=.+[A-Z])[A-Za-z\d]{6}"
 )
 """No file is called so on purpose, so these count for any file. The last is rsync's."""
@@ -49,8 +50,8 @@ def find_leftovers(paths: Collection[str], listing: Listing) -> Iterator[Finding
         pieces = {piece for part in parts for series in series_from(part, parts) for piece in series}
         for part in sorted(parts - pieces.intersection(listing.sizes)):
             is_there = whole in listing.sizes
-            # aria2 gives the file its name and its full size at once, and keeps its progress beside it.
-            is_taken = part in listing.sizes or (is_there and part.endswith(".aria2"))
+            # These give the file its name and its full size at once, and keep their progress beside it.
+            is_taken = part in listing.sizes or (is_there and part.endswith((".aria2", ".lftp-pget-status")))
             if is_taken or selection.awaits(part, whole, is_there or bool(selection.hidden_at(part))):
                 yield Finding(part, f"shows that a download is unfinished{IF_LEFT_OVER}")
 

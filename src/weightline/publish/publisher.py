@@ -10,9 +10,10 @@ from functools import partial
 from typing import Any, TypeVar
 
 import uvloop
+from msgspec.structs import astuple, replace
 
 from weightline.common.config import OriginAccess
-from weightline.origin.store import Origin
+from weightline.origin.store import Origin, require_same_terms
 from weightline.publish.checking import Check
 from weightline.publish.deltas.options import choose_base
 from weightline.publish.division import Divider, Division, PartsTable
@@ -20,6 +21,7 @@ from weightline.publish.plan import PublishPlan
 from weightline.publish.upload import PublishProgress, upload
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import Terms
 from weightline.records.views import PatchBody, VersionView
 
 T = TypeVar("T")
@@ -57,10 +59,11 @@ class Publisher:
         version: str,
         source: str | os.PathLike[str],
         *,
-        saved: Callable[[str], VersionView | None],
+        saved: Callable[[str, Terms | None], VersionView | None],
         commit: Callable[
-            [list[tuple[str, int, str]], Sequence[str], Division, Sequence[PatchBody]], VersionView
+            [list[tuple[str, int, str]], Sequence[str], Division, Terms, Sequence[PatchBody]], VersionView
         ],
+        terms: Terms,
         include: Iterable[str] = (),
         exclude: Iterable[str] = (),
         in_place: bool = False,
@@ -85,14 +88,25 @@ class Publisher:
             # As from a variable that is not set. A shell would call it a success.
             raise WeightlineError(Code.BAD_REQUEST, "--check needs a command")
         divider = Divider(os.fspath(source), machines, part, parts, whole)
-        known = saved(version)
-        base_option = choose_base(version, known, base, base_dir, repair, saved)
+        known = saved(version, terms)
+        kept = known and Terms(known.machines, known.parts, known.only_in, known.allow_guest, known.in_memory)
+        if known and kept and (repair or known.origin_broken):
+            # A repair needs no options, so what it does not state stays as it was saved.
+            terms = Terms(*(asked or was for asked, was in zip(astuple(terms), astuple(kept), strict=True)))
+        base_option = choose_base(version, known, base, base_dir, repair, lambda name: saved(name, None))
         include, exclude, accept = (
             given if isinstance(given, str) else list(map(os.fspath, given))
             for given in (include, exclude, accept)
         )
         attempts_left = _ATTEMPTS
         plans: list[PublishPlan] = []
+
+        def take(plan: PublishPlan) -> None:
+            if kept:
+                machines, parts = plan.division.machines, plan.division.parts
+                require_same_terms(version, kept, replace(terms, machines=machines, parts=parts))
+            plans.append(plan)
+
         while True:
             patches: list[PatchBody] = []
             entries = _run(
@@ -110,7 +124,7 @@ class Publisher:
                     dry_run=dry_run,
                     divider=divider,
                     saved=known,
-                    on_plan=plans.append,
+                    on_plan=take,
                     base=base_option,
                     on_patches=patches.extend,
                 )
@@ -121,7 +135,7 @@ class Publisher:
             files = [(f.path, f.bytes, f.sha256) for f in (known.files if known else entries)]
             try:
                 result = _commit_patiently(
-                    partial(commit, files, known.folders if known else folders, division, patches)
+                    partial(commit, files, known.folders if known else folders, division, terms, patches)
                 )
             except WeightlineError as error:
                 # A purge took a copy that this upload had counted on, or the copy was found damaged.

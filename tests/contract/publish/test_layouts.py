@@ -282,7 +282,7 @@ HASH = "cecvlmzu5szfhdtccvavnhbe3of63hnniwbn2azrulshvlpxwf3u"
 
 
 @pytest.mark.parametrize(
-    ("name", "gaps"), [(f"{HASH}.main.cpp", 0), (f"{HASH}-2-of-3.bin", 1), ("model.gguf.part2of3", 1)]
+    ("name", "gaps"), [(f"{HASH}.main.cpp", 0), (f"{HASH}-2-of-3.bin", 2), ("model.gguf.part2of3", 2)]
 )
 async def test_only_a_count_outside_a_hash_is_a_count_of_parts(tmp_path, name, gaps):
     assert len((await check(tmp_path, {name: b"x"}, allow_incomplete=True)).accepted) == gaps

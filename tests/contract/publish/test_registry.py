@@ -111,6 +111,8 @@ async def test_a_saved_login_buys_a_token_and_wrong_bytes_are_refused(origin, tm
 
     async def handle(request):
         given = request.headers.get("authorization")
+        if (await request.post()).get("refresh_token") == "identity":
+            return web.json_response({"access_token": "granted"})
         if request.path == "/token":
             return web.json_response({"token": "granted" if given == f"Basic {login}" else "anonymous"})
         if given != "Bearer granted":
@@ -127,10 +129,9 @@ async def test_a_saved_login_buys_a_token_and_wrong_bytes_are_refused(origin, tm
         url = f"oci://127.0.0.1:{server.port}/m:1"
         with pytest.raises(WeightlineError, match="docker login"):
             await upload(url, origin.writer())
-        (tmp_path / "config.json").write_text(
-            json.dumps({"auths": {f"127.0.0.1:{server.port}": {"auth": login}}})
-        )
-        assert await published(origin, url) == {"w": b"weights"}
+        for saved in ({"auth": login}, {"identitytoken": "identity"}):
+            (tmp_path / "config.json").write_text(json.dumps({"auths": {f"127.0.0.1:{server.port}": saved}}))
+            assert await published(origin, url) == {"w": b"weights"}
         served[0] = b"WEIGHTS"
         with pytest.raises(WeightlineError, match="should have the SHA-256"):
             await upload(url, origin.writer())

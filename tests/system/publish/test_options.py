@@ -91,3 +91,29 @@ def test_neither_a_failed_check_nor_a_dry_run_takes_the_name(cluster, tmp_path):
         with pytest.raises(WeightlineError) as refusal:
             client.publish("tried:1", write_folder(tmp_path / "other", {"w": b"v"}), dry_run=True)
         assert refusal.value.reason.code is Code.VERSION_CONFLICT
+
+
+def test_a_dry_run_refuses_the_terms_that_a_publish_would(cluster, tmp_path):
+    source = write_folder(tmp_path / "m", {"w": b"terms"})
+    with cluster.client() as client:
+        client.publish("terms:1", source, warm=0)
+        for version, terms in (
+            ("terms:2", {"only_in": "eu,us"}),
+            ("terms:2", {"only_in": "eu"}),
+            ("terms:1", {"machines": 2}),
+        ):
+            said = []
+            for dry_run in (True, False):
+                with pytest.raises(WeightlineError) as refusal:
+                    client.publish(version, source, dry_run=dry_run, **terms)
+                said.append(refusal.value.reason)
+            assert said[0] == said[1]
+
+
+def test_a_repair_needs_none_of_the_versions_terms(cluster, tmp_path):
+    old = noise(3_000_000)
+    source = write_folder(tmp_path / "2", {"w": old + b"2"})
+    with cluster.client() as client:
+        client.publish("mended:1", write_folder(tmp_path / "1", {"w": old}), warm=0)
+        client.publish("mended:2", source, warm=0, base="mended:1", in_memory=True)
+        assert client.publish("mended:2", source, repair=True).in_memory

@@ -69,7 +69,7 @@ async def test_an_engines_ranks_are_gpus_and_go_to_the_machines_in_runs(tmp_path
 
     assert await division(machines=2) == Division(2, (names[:2], names[2:]), gpus=2)
     assert await division(machines=4) == Division(4, tuple(zip(names)), gpus=1)
-    assert await division() == Division(1)
+    assert await division() == Division(1, gpus=4)
     assert await division(machines=3, whole=True) == Division(3)
     with pytest.raises(WeightlineError, match="has 4 ranks, which 3 machines cannot share"):
         await division(machines=3)

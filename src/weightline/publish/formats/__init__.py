@@ -76,6 +76,8 @@ def read_contents(path: str, head: bytes, file: Reader) -> Contents:
         return safetensors.read(file)
     elif name.endswith((".safetensors", ".sft")) and safetensors.has_traces(head):
         raise BrokenFile("has a damaged safetensors header")
+    elif name.endswith((".safetensors", ".sft")) and safetensors.is_overwritten(head, file):
+        return Contents(doubt="has noise where its header should be")
     else:
         return Contents(is_checked=False)
     return Contents()

@@ -1,6 +1,7 @@
 """What the readers of all formats share."""
 
 import io
+import re
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -9,6 +10,12 @@ from weightline.records.base import Data
 
 _FIRST_BLOCK_BYTES = 64 * 1024
 _LARGEST_BLOCK_BYTES = 4 * 1024 * 1024
+ERROR_PAGE = re.compile(
+    rb'(\xef\xbb\xbf)?\s*(<!doctype html|<html|(<\?xml[^>]*>\s*)?<error>|\{\s*"errors?"\s*:'
+    rb"|(404:? |entry |repository )?not found|invalid (username|credentials)|access to model )",
+    re.IGNORECASE,
+)
+"""What a failed download leaves under the file's name."""
 
 Consumer = Callable[[Buffer], bool]
 """Takes a block, and says whether it wants more."""
@@ -39,6 +46,8 @@ class Contents(Data):
     """What is wrong with it, if that could be meant, or if its name does not say that it is weights."""
     is_checked: bool = True
     """False if it is in no known format."""
+    has_values: bool = True
+    """False if its header shows that it has no tensors, or only empty ones."""
 
 
 class Reader(io.RawIOBase):

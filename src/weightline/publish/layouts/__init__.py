@@ -23,7 +23,7 @@ from weightline.publish.layouts import (
 )
 from weightline.publish.layouts.base import Listing, Verdict
 
-STATEMENTS = (*pretrained.SETTINGS, *exports.STATEMENTS, "_CHECKPOINT_METADATA", "_METADATA")
+STATEMENTS = (*pretrained.SETTINGS, "_CHECKPOINT_METADATA", "_METADATA")
 """The files, besides indexes and headers, in which layouts say what they consist of."""
 _BY_METADATA = (
     indexes.read,

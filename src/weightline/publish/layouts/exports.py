@@ -5,11 +5,14 @@ from collections.abc import Iterator
 
 import msgspec
 
-from weightline.publish.formats import is_weights
+from weightline.publish.formats import is_description, is_weights
 from weightline.publish.layouts.base import Finding, Listing, Verdict, beside
 
 _MODULES, _MLC_CACHES = "modules.json", ("ndarray-cache.json", "tensor-cache.json")
-STATEMENTS = (_MODULES, *_MLC_CACHES)
+_WITH_WEIGHTS = (
+    *(".Dense", ".LayerNorm", ".CNN", ".LSTM", ".WeightedLayerPooling"),
+    *(".WordEmbeddings", ".StaticEmbedding", ".Transformer", ".CLIPModel"),
+)
 _OPENVINO = re.compile(r"(openvino_.+)\.xml")
 _TENSORFLOW_INDEX = re.compile(r"(variables|.*ckpt[-\d]*)\.index")
 """Vector stores have files of this ending too, so only TensorFlow's usual names count."""
@@ -44,9 +47,14 @@ def read_modules(listing: Listing) -> Iterator[Verdict]:
             if not (listing.under(folder) or listing.under(folder, left_out=True))
             and listing.selection.would_take(f"{folder}/config.json")
         ]
+        findings = [listing.lack(path, "names the module", folder) for folder in absent]
+        for folder in (beside(path, m.path) for m in own if m.path and m.type.endswith(_WITH_WEIGHTS)):
+            files, weights = listing.under(folder), f"{folder}/model.safetensors"
+            is_needed = listing.selection.would_take(weights) or any(map(is_weights, listing.sizes))
+            if files and all(map(is_description, files)) and is_needed:
+                findings.append(listing.lack(path, "names a module that needs", weights))
         if own:
-            findings = tuple(listing.lack(path, "names the module", folder) for folder in absent)
-            yield Verdict("sentence-transformers", path, findings=findings)
+            yield Verdict("sentence-transformers", path, findings=tuple(findings))
 
 
 def read_mlc(listing: Listing) -> Iterator[Verdict]:

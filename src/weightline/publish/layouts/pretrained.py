@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from weightline.publish.formats import is_description, is_weights
+from weightline.publish.formats.base import ERROR_PAGE
 from weightline.publish.layouts.base import Finding, Listing, Verdict, beside
 from weightline.records.names import shown
 
@@ -23,10 +24,16 @@ SETTINGS = (
     "model_index.json",
     "tokenizer.json",
     "tokenizer_config.json",
+    *("vocab.json", "tekken.json", "added_tokens.json", "special_tokens_map.json", "chat_template.json"),
+    *("generation_config.json", "preprocessor_config.json", "processor_config.json", "params.json"),
+    *("video_preprocessor_config.json", "scheduler_config.json", "quantize_config.json"),
+    *("hf_quant_config.json", "modules.json", "sentence_bert_config.json", "mlc-chat-config.json"),
+    *("config_sentence_transformers.json", "ndarray-cache.json", "tensor-cache.json"),
 )
 _KEY = re.compile(rb'"(architectures|world_size|peft_type|_class_name)"\s*:')
 """One of these libraries'. Other programs' settings may have comments."""
-_NO_CONTENT = re.compile(rb"[\s\0]*\Z|\s*<(!doctype |html)", re.IGNORECASE)
+_NO_CONTENT = re.compile(rb"[\s\0]*\Z")
+_ERROR_IN_JSON = re.compile(rb'\s*\{\s*"errors?"\s*:\s*["\[{]')
 
 
 class _Model(msgspec.Struct):
@@ -48,12 +55,17 @@ def read_damaged_settings(listing: Listing) -> Iterator[Verdict]:
             # This builds nothing, which counts for a tokenizer of 30 MB.
             msgspec.json.decode(text, type=msgspec.Raw)
         except (msgspec.DecodeError, RecursionError) as error:
-            is_cut = text.lstrip().startswith(b"{") and "truncated" in str(error)
+            is_cut = text.lstrip().startswith((b"{", b"[")) and "truncated" in str(error)
             is_invalid = _KEY.search(text) and listing.parse(path, dict[str, Any]) is None
-            if is_invalid or (has_weights and is_cut) or (has_model and _NO_CONTENT.match(text)):
-                yield Verdict(
-                    "settings", path, findings=(Finding(path, "is cut short, or is not valid JSON"),)
-                )
+            is_lost = _NO_CONTENT.match(text) or ERROR_PAGE.match(text)
+            if not (is_invalid or (has_weights and is_cut) or (has_model and is_lost)):
+                continue
+            problem = "is cut short, or is not valid JSON"
+        else:
+            if not (has_model and _ERROR_IN_JSON.match(text)):
+                continue
+            problem = "holds a server's error, not settings"
+        yield Verdict("settings", path, findings=(Finding(path, problem),))
 
 
 def read_models(listing: Listing) -> Iterator[Verdict]:
@@ -63,7 +75,7 @@ def read_models(listing: Listing) -> Iterator[Verdict]:
     for path, model in listing.documents("config.json", _Model):
         weights = [beside(path, name) for name in _WEIGHTS]
         if present := [file for file in weights if file in listing.sizes]:
-            yield Verdict("model", path, (path, *present))
+            yield _of_weights("model", listing, path, present)
         elif is_bare and model and model.architectures and listing.selection.would_take(weights[0]):
             finding = Finding(path, f"describes a {shown(model.architectures[0])}, but there are no weights")
             yield Verdict("model", path, findings=(finding,))
@@ -72,7 +84,7 @@ def read_models(listing: Listing) -> Iterator[Verdict]:
 def read_adapters(listing: Listing) -> Iterator[Verdict]:
     for path, adapter in listing.documents("adapter_config.json", _Adapter):
         if adapter and (own := _weights_beside(listing, path)):
-            yield Verdict(_PEFT, path, (path, *own))
+            yield _of_weights(_PEFT, listing, path, own)
         elif adapter and listing.selection.would_take(weights := beside(path, "adapter_model.safetensors")):
             yield Verdict(_PEFT, path, findings=(listing.lack(path, "needs its weights,", weights),))
     for path in listing.headers:
@@ -82,6 +94,12 @@ def read_adapters(listing: Listing) -> Iterator[Verdict]:
             and beside(path, "adapter_config.json") not in listing.sizes
         ):
             yield Verdict(_LORA, path, (path,))
+
+
+def _of_weights(layout: str, listing: Listing, path: str, weights: list[str]) -> Verdict:
+    problem = "holds no values, as when sharded weights were saved without being gathered"
+    hollow = (file for file in weights if file in listing.headers and not listing.headers[file].has_values)
+    return Verdict(layout, path, (path, *weights), tuple(Finding(file, problem) for file in hollow))
 
 
 def _is_lora(listing: Listing, path: str) -> bool:

@@ -4,9 +4,10 @@ import posixpath
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import islice
 
 from weightline.publish.formats import WEIGHTS
-from weightline.publish.layouts.base import Listing, Verdict, first_missing
+from weightline.publish.layouts.base import Finding, Listing, Verdict
 
 _OF_TOTAL = re.compile(r"(.*\D|)(\d+)([-_. ]?of[-_. ]?(\d+)(?:\D.*|))", re.IGNORECASE)
 """As in model-00001-of-00003.safetensors, variables.data-00000-of-00002 and model.gguf.part1of3."""
@@ -26,6 +27,8 @@ _NUMBER = re.compile(
 )
 _PROCESSES = ("consolidated.", "mp_rank_", "pp_rank_", "__")
 """What Meta's, Megatron's, DeepSpeed's and PyTorch's checkpoints put before a rank, which counts from 0."""
+_MOST_NAMED = 1000
+"""A name can state any total."""
 
 
 def read_counted(listing: Listing) -> Iterator[Verdict]:
@@ -42,8 +45,10 @@ def read_counted(listing: Listing) -> Iterator[Verdict]:
         first = 0 if 0 in numbers or before.endswith("_rank_") else 1
         is_sparsity = numbers == {2} and after.startswith("of4") and not before[-1:].isalpha()
         if max(numbers) <= total and not is_sparsity and not listing.claimed.issuperset(parts):
-            missing, digits = first_missing(numbers, first), len(parts[min(parts)])
-            absent = f"{before}{missing:0{digits}}{after}" if missing < first + total else ""
+            digits = len(parts[min(parts)])
+            absent = (
+                f"{before}{n:0{digits}}{after}" for n in range(first, first + total) if n not in numbers
+            )
             yield _verdict(listing, "series with a total", list(parts), absent)
 
 
@@ -70,11 +75,16 @@ def read_numbered(listing: Listing) -> Iterator[Verdict]:
             # Adapters have ranks too, but seldom each of 1, 2 and 3.
             is_series, first = parts.keys() >= {1, 2, 3}, 0
         if is_series and not listing.claimed.issuperset(parts.values()):
-            missing, digits = first_missing(present, first), len(parts[min(parts)]) - len(before + after)
-            absent = f"{before}{missing:0{digits}}{after}" if missing < max(parts) else ""
+            digits = len(parts[min(parts)]) - len(before + after)
+            absent = (f"{before}{n:0{digits}}{after}" for n in range(first, max(parts)) if n not in present)
             yield _verdict(listing, "series with no total", list(parts.values()), absent)
 
 
-def _verdict(listing: Listing, layout: str, paths: list[str], absent: str) -> Verdict:
-    findings = (listing.lack(paths[0], "is one of several parts, like", absent),) if absent else ()
-    return Verdict(layout, paths[0], tuple(paths), findings)
+def _verdict(listing: Listing, layout: str, paths: list[str], absent: Iterator[str]) -> Verdict:
+    named = islice(absent, _MOST_NAMED)
+    findings = [listing.lack(paths[0], "is one of several parts, like", path) for path in named]
+    if any(absent):
+        findings.append(
+            Finding(paths[0], f"is one of several parts, of which over {_MOST_NAMED} are missing")
+        )
+    return Verdict(layout, paths[0], tuple(paths), tuple(findings))

@@ -232,15 +232,19 @@ class Registry(Web):
             return False  # The challenge is another host's.
         scheme, _, rest = reply.headers.get("www-authenticate", "").partition(" ")
         challenge = dict(re.findall(r'(\w+)="([^"]*)"', rest))
-        basic = await asyncio.to_thread(_saved_login, self._host)
+        basic, identity = await asyncio.to_thread(_saved_login, self._host)
         if scheme.lower() != "bearer":
             self.authorization = basic
             return basic is not None
         realm = urlsplit(challenge.get("realm", ""))
         if realm.scheme != "https" and not is_loopback(realm.hostname or ""):
             raise bad_file(self._url, "is in a registry that asks for a login over plain HTTP")
-        query = urlencode({"service": challenge.get("service", ""), "scope": self._scope})
-        issuer = Web({"authorization": basic} if basic else {})
+        asked = {"service": challenge.get("service", ""), "scope": self._scope}
+        if identity:
+            grant = {"grant_type": "refresh_token", "refresh_token": identity, "client_id": "weightline"}
+            issuer, query = Web({}, method="POST", form=asked | grant), ""
+        else:
+            issuer, query = Web({"authorization": basic} if basic else {}), urlencode(asked)
         try:
             url = realm._replace(query="&".join(filter(None, (realm.query, query)))).geturl()
             granted = json.loads((await issuer.document(f"a token for {self._host}", url))[0])
@@ -267,8 +271,8 @@ def _as_file(path: str, layer: _Descriptor) -> SourceFile:
     return SourceFile(path, layer.size, layer.digest, layer.digest.removeprefix("sha256:"))
 
 
-def _saved_login(host: str) -> str | None:
-    """What `docker login` or `oras login` saved, as a header's value."""
+def _saved_login(host: str) -> tuple[str | None, str | None]:
+    """What `docker login` or `oras login` saved: a password as a header's value, and an identity token."""
     path = Path(os.environ.get("DOCKER_CONFIG") or Path.home() / ".docker", "config.json")
     server = "https://index.docker.io/v1/" if host == "docker.io" else host
     try:
@@ -277,10 +281,12 @@ def _saved_login(host: str) -> str | None:
             command = [f"docker-credential-{helper}", "get"]
             asked = subprocess.run(command, input=server.encode(), capture_output=True, timeout=60)
             if asked.returncode == 0:
-                pair = "{Username}:{Secret}".format_map(json.loads(asked.stdout))
-                return f"Basic {base64.b64encode(pair.encode()).decode()}"
+                if (login := json.loads(asked.stdout))["Username"] == "<token>":
+                    return None, login["Secret"]
+                pair = "{Username}:{Secret}".format_map(login)
+                return f"Basic {base64.b64encode(pair.encode()).decode()}", None
     except (OSError, ValueError, KeyError, subprocess.TimeoutExpired) as error:
         raise bad_file(str(path), f"gives no login for {host}: {error}") from None
     logins = config.get("auths", {})
-    saved = (logins.get(server) or logins.get(f"https://{server}") or {}).get("auth")
-    return f"Basic {saved}" if saved else None
+    saved = logins.get(server) or logins.get(f"https://{server}") or {}
+    return f"Basic {saved['auth']}" if saved.get("auth") else None, saved.get("identitytoken")

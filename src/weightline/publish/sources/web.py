@@ -42,6 +42,7 @@ class Web(Source):
         as_stored: bool = False,
         *,
         method: str = "GET",
+        form: Mapping[str, str] | None = None,
         ca_file: str | None = None,
         proxy: str | None = None,
     ) -> None:
@@ -49,7 +50,7 @@ class Web(Source):
         self._headers = {**headers, "accept-encoding": "identity"}
         self.authorization = self._headers.pop("authorization", None)
         self._as_stored = as_stored
-        self._method = method
+        self._method, self._form = method, form
         self._streams = Streams()
         if tls := ca_file is not None and ssl.create_default_context():
             tls.load_verify_locations(ca_file)
@@ -203,6 +204,7 @@ class Web(Source):
             self._method,
             URL(url.replace(" ", "%20"), encoded=url.isascii()),
             headers={**self._headers, "range": span} if span else self._headers,
+            data=self._form,
             middlewares=(authorise,),
         )
 
