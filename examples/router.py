@@ -27,6 +27,8 @@ from weightline.records.views import StartView
 CONNECT_S = 1.0
 SHUN_S = 5.0
 """A replica that has failed a request is tried last for so long."""
+DEMAND_S = 4
+"""A peak is reported for so long, so that every autoscaler sees it."""
 _OWN_HEADERS = ("host", "connection", "keep-alive", "content-length", "transfer-encoding", "expect")
 
 log = logging.getLogger("router")
@@ -37,11 +39,12 @@ class Router:
         self._client = client
         self._replicas: dict[str, list[StartView]] = {}
         self._lost: dict[str, StartView] = {}
-        """By endpoint, those whose machines were declared dead, and that have failed no request since."""
+        """By endpoint, those whose machines were declared dead, and that have always answered since."""
         self._busy: Counter[str] = Counter()
         self._shunned_until: dict[str, float] = {}
         self._open: Counter[str] = Counter()
-        self._peak: Counter[str] = Counter()
+        self._peaks: dict[int, Counter[str]] = {}
+        """By second, the most requests that each deployment had at once."""
 
     def follow(self) -> None:
         """Keeps the last list for as long as there is no newer one, since servers outlive the catalog."""
@@ -92,21 +95,27 @@ class Router:
             yield
 
     async def demand(self, _: web.Request) -> web.Response:
-        """The most requests that each deployment has had at once, since the last call."""
-        peak, self._peak = self._peak, +self._open
+        """The most requests that each deployment has had at once of late. Reading it changes nothing."""
+        peak = +self._open
+        for each in self._recent_peaks().values():
+            peak |= each
         return web.json_response(peak)
+
+    def _recent_peaks(self) -> dict[int, Counter[str]]:
+        self._peaks = {at: peak for at, peak in self._peaks.items() if at > time.monotonic() - DEMAND_S}
+        return self._peaks
 
     async def route(self, request: web.Request) -> web.StreamResponse:
         name, body = request.match_info["deployment"], await request.read()
         self._open[name] += 1
-        self._peak[name] = max(self._peak[name], self._open[name])
+        peak = self._recent_peaks().setdefault(int(time.monotonic()), Counter())
+        peak[name] = max(peak[name], self._open[name])
         try:
             tried: set[str] = set()
             while replica := self._choose(name, request.headers.get("X-Adapter"), tried):
                 tried.add(replica.id)
                 if (response := await self._pass_on(request, body, replica)) is not None:
                     return response
-                self._lost.pop(replica.endpoint or "", None)
                 now = time.monotonic()
                 self._shunned_until = {id: at for id, at in self._shunned_until.items() if at > now}
                 self._shunned_until[replica.id] = now + SHUN_S
@@ -160,6 +169,8 @@ class Router:
                 async for piece in answer.content.iter_any():
                     await response.write(piece)
         except (aiohttp.ClientError, TimeoutError):
+            if response is None:
+                self._lost.pop(to.endpoint or "", None)
             if response is not None and request.transport:
                 request.transport.abort()  # Half an answer must not pass for a whole one.
         finally:

@@ -13,6 +13,7 @@ from typing import Any, NoReturn
 
 from cyclopts import App, CycloptsError, Group, Parameter, Token, convert
 
+from weightline.cli.usage import UsageError
 from weightline.records.reasons import Code, WeightlineError
 
 COMMANDS = {
@@ -93,9 +94,11 @@ def main() -> None:
     except WeightlineError as error:
         # By this status, systemd knows not to restart an agent whose key or join token is refused.
         refused = words[:1] == ["agent"] and error.reason.code is Code.UNAUTHORIZED
-        _fail(f"{error} [{error.reason.code}]", os.EX_NOPERM if refused else 1)
+        _fail(
+            f"{error} [{error.reason.code}]", os.EX_NOPERM if refused else 1 + isinstance(error, UsageError)
+        )
     except CycloptsError as error:
-        _fail(str(error), 2)
+        _fail(f"{error} [{Code.BAD_REQUEST}]", 2)
     except KeyboardInterrupt:
         _fail("interrupted", 128 + signal.SIGINT)
     except BrokenPipeError:

@@ -4,10 +4,10 @@ import sys
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption
 from weightline.cli.output import print_json, print_table
+from weightline.cli.usage import UsageError
 from weightline.client import Client, Endpoints
 from weightline.records.attachment_views import AttachmentView
 from weightline.records.names import shown
-from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import Page, Standing
 
 
@@ -32,7 +32,7 @@ def attach(
     name, _, version = pair.partition("=")
     if not (name and version):
         message = f"write NAME=VERSION, such as sql=team/sql-lora:v1, not {shown(pair)}"
-        raise WeightlineError(Code.BAD_REQUEST, message)
+        raise UsageError(message)
     client = Client.from_file(cluster)
     _show(client, target, client.attach(target, name, version, replicas=replicas), wait, json)
 

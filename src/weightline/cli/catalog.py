@@ -9,6 +9,7 @@ from cyclopts import App, Parameter
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption, own_file
 from weightline.cli.output import print_json, print_table, printable
+from weightline.cli.usage import UsageError
 from weightline.records.reasons import Code, WeightlineError
 
 if TYPE_CHECKING:
@@ -56,7 +57,7 @@ def backup(file: Path, /, *, cluster: ClusterOption = None, json: JsonOption = F
     from weightline.etcd.backup import backup_target
 
     if file == Path("-"):
-        raise WeightlineError(Code.BAD_REQUEST, "a backup is checked on disk, so name a file instead of `-`")
+        raise UsageError("a backup is checked on disk, so name a file instead of `-`")
     file = backup_target(file.expanduser())
     info = _connect(cluster).back_up(file)
     size = file.stat().st_size

@@ -20,9 +20,9 @@ from weightline.cli.options import (
 )
 from weightline.cli.output import format_counts, format_seconds, print_json, print_table
 from weightline.cli.starts import print_starts
+from weightline.cli.usage import UsageError
+from weightline.cli.waiting import require_exited, wait_aloud
 from weightline.client import Client
-from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import ENDED_STATES
 from weightline.records.views import DeploymentView, Page, ReleaseView
 
 
@@ -104,15 +104,15 @@ def scale(
         message = (
             "--delete takes no settings, since it removes the whole deployment; `rollback` ends a canary"
         )
-        raise WeightlineError(Code.BAD_REQUEST, message)
+        raise UsageError(message)
     client = Client.from_file(cluster)
     if not delete:
         return _show_change(client, client.update_deployment(name, create=True, **changes), wait, json)
     stopped = client.delete_deployment(name)
     if wait:
-        with client.tracker() as tracker:
-            stopped = tracker.wait(stopped, until=ENDED_STATES)
-    return print_starts(stopped, json)
+        stopped = wait_aloud(client, stopped)
+    print_starts(stopped, json)
+    return require_exited(stopped) if wait else None
 
 
 def promote(

@@ -9,6 +9,7 @@ from cyclopts import Parameter
 
 from weightline.cli.options import Flag, JsonOption
 from weightline.cli.output import print_json, print_table, printable
+from weightline.cli.usage import UsageError
 from weightline.lab.blueprint import Kind, Policy, load_fleet, options_of_fleet
 from weightline.lab.cluster import Action, LocalCluster
 from weightline.records.reasons import Code, WeightlineError
@@ -116,15 +117,13 @@ def up(
         if fleet:
             described = options_of_fleet(load_fleet(fleet))
             if sites is not None and "sites" in described:
-                raise WeightlineError(Code.BAD_REQUEST, f"{fleet} lists its sites, so leave out --sites")
+                raise UsageError(f"{fleet} lists its sites, so leave out --sites")
             options = described | options
         blueprint = cluster.up(**options)
     elif add is None:
-        raise WeightlineError(Code.BAD_REQUEST, "--site goes with --add; for several sites, write --sites N")
+        raise UsageError("--site goes with --add; for several sites, write --sites N")
     elif options or fleet:
-        raise WeightlineError(
-            Code.BAD_REQUEST, "--add makes machines like the others, so it takes only --site"
-        )
+        raise UsageError("--add makes machines like the others, so it takes only --site")
     else:
         blueprint = cluster.add(add, site)
     path = cluster.layout.cluster_file
@@ -207,9 +206,7 @@ def bench(
     if cluster is None:
         report = bench_new_cluster(load(workload), policy or "weightline", folder, keep, _note)
     elif policy or keep:
-        raise WeightlineError(
-            Code.BAD_REQUEST, "--policy and --keep are for a new cluster, not for --cluster"
-        )
+        raise UsageError("--policy and --keep are for a new cluster, not for --cluster")
     else:
         report = bench_existing_cluster(load(workload), cluster, folder, _note)
     if json:

@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption, parse_within
 from weightline.cli.output import format_counts, print_json, print_table, printable
+from weightline.cli.usage import UsageError
 from weightline.client import Client
 from weightline.client.calls.fleet import MachineAction
 from weightline.records.reasons import Code, WeightlineError
@@ -149,7 +150,7 @@ def _manage(action: MachineAction, names: tuple[str, ...], cluster: ClusterOptio
 
 def _require_names(action: MachineAction, names: tuple[str, ...]) -> None:
     if not names:
-        raise WeightlineError(Code.BAD_REQUEST, f"name the machines: weightline {action} MACHINE...")
+        raise UsageError(f"name the machines: weightline {action} MACHINE...")
 
 
 def _name_pins(client: Client, machine: str, default_runtime: str | None) -> None:

@@ -6,9 +6,10 @@ from typing import Annotated
 
 from cyclopts import Parameter
 
+from weightline.cli.usage import UsageError
 from weightline.common.destination import Destination
 from weightline.records.deadlines import MAX_WITHIN_S
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import WeightlineError
 from weightline.records.units import parse_seconds, parse_setting
 
 
@@ -48,7 +49,7 @@ def parse_pairs(option: str, words: Iterable[str] | None) -> dict[str, str]:
     for word in words or ():
         name, equals, value = word.partition("=")
         if not name or not equals:
-            raise WeightlineError(Code.BAD_REQUEST, f"{option} takes NAME=VALUE, not {word!r}")
+            raise UsageError(f"{option} takes NAME=VALUE, not {word!r}")
         pairs[name] = value
     return pairs
 
@@ -61,7 +62,7 @@ def split_commas(words: Iterable[str] | None) -> list[str]:
 def own_file(destination: Destination | None) -> str | None:
     """For a command that works on a site's own folders or controllers."""
     if destination and destination.site:
-        raise WeightlineError(Code.BAD_REQUEST, "this cannot be forwarded; use that site's own cluster file")
+        raise UsageError("this cannot be forwarded; use that site's own cluster file")
     return destination.cluster if destination else None
 
 
@@ -69,13 +70,13 @@ def parse_duration(option: str, text: str) -> float:
     try:
         return parse_seconds(text)
     except WeightlineError as error:
-        raise WeightlineError(Code.BAD_REQUEST, f"{option} {error}") from None
+        raise UsageError(f"{option} {error}") from None
 
 
 def parse_within(text: str) -> float:
     seconds = parse_duration("--within", text)
     if seconds > MAX_WITHIN_S:
-        raise WeightlineError(Code.BAD_REQUEST, f"--within can be at most {MAX_WITHIN_S / 86_400:.0f}d")
+        raise UsageError(f"--within can be at most {MAX_WITHIN_S / 86_400:.0f}d")
     return seconds
 
 
@@ -84,7 +85,7 @@ def parse_quantity(option: str, setting: str, text: str, *, real: bool = False) 
     try:
         count = parse_setting(setting, text)
     except WeightlineError as error:
-        raise WeightlineError(Code.BAD_REQUEST, f"{option} {error}") from None
+        raise UsageError(f"{option} {error}") from None
     if real and count <= _FEWEST_BYTES and text.strip()[-1].isdigit():
-        raise WeightlineError(Code.BAD_REQUEST, f"{option} {text} is in bytes; add a unit")
+        raise UsageError(f"{option} {text} is in bytes; add a unit")
     return count

@@ -8,14 +8,14 @@ from typing import Any
 
 import msgspec
 
-from weightline.common.destination import UNANSWERED
+from weightline.common.destination import LAST_LIST
 from weightline.records.views import Page
 
 _CONTROLS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
 
 def print_json(value: object) -> None:
-    if isinstance(value, Page) and (unanswered := UNANSWERED.get()) is not None:
+    if isinstance(value, Page) and (unanswered := LAST_LIST.unanswered) is not None:
         value = msgspec.structs.replace(value, unanswered=unanswered)
     sys.stdout.flush()
     sys.stdout.buffer.write(msgspec.json.encode(value) + b"\n")

@@ -4,9 +4,9 @@ import sys
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption, parse_duration
 from weightline.cli.output import format_seconds, print_json, print_table, printable
+from weightline.cli.usage import UsageError
 from weightline.client import Client
 from weightline.records.names import check_model
-from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import RetentionView
 from weightline.records.views import Page
 
@@ -38,7 +38,7 @@ def retain(
     is_setting = last is not None or used_within is not None or dry_run
     if (is_setting and (off or last is None)) or (name is None and (is_setting or off)):
         message = "give NAME --last N to set a rule, or NAME --off to withdraw it"
-        raise WeightlineError(Code.BAD_REQUEST, message)
+        raise UsageError(message)
     used_within_s = None if used_within is None else parse_duration("--used-within", used_within)
     client = Client.from_file(cluster)
     if name and off:

@@ -9,7 +9,7 @@ from cyclopts import Parameter, validators
 
 from weightline.cli.options import Flag, JsonOption
 from weightline.cli.output import print_json, print_table
-from weightline.records.reasons import Code, WeightlineError
+from weightline.cli.usage import UsageError
 from weightline.records.units import parse_disk
 
 _PLOT_SUFFIXES = (".png", ".svg", ".pdf")
@@ -106,8 +106,7 @@ def simulate(
     from weightline.policy.planner import Feature
 
     if plot and (plot.suffix.lower() not in _PLOT_SUFFIXES or not plot.parent.is_dir()):
-        raise WeightlineError(
-            Code.BAD_REQUEST,
+        raise UsageError(
             f"--plot takes a {', '.join(_PLOT_SUFFIXES)} file in a folder that exists, not {plot}",
         )
     if plot:

@@ -7,9 +7,9 @@ from cyclopts import App, Parameter, validators
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption, OwnClusterOption
 from weightline.cli.output import print_json, print_table
+from weightline.cli.usage import UsageError
 from weightline.client import Client
 from weightline.records.joining import DAY_S
-from weightline.records.reasons import Code, WeightlineError
 from weightline.records.site_views import SiteView
 from weightline.records.units import format_bytes
 
@@ -144,7 +144,7 @@ def set_(
         Go back to the controllers' own addresses.
     """
     if own_addresses and (address or dial_out):
-        raise WeightlineError(Code.BAD_REQUEST, "--own-addresses goes with neither --address nor --dial-out")
+        raise UsageError("--own-addresses goes with neither --address nor --dial-out")
     addresses = () if own_addresses else _addresses(address)
     with Client.from_file(cluster) as client:
         own = client.describe_site(name, region=region, addresses=addresses, dial_out=dial_out)

@@ -15,7 +15,10 @@ from weightline.cli.options import (
 )
 from weightline.cli.output import format_counts, format_seconds, print_columns, print_json, printable
 from weightline.cli.start_options import ONE_REPLICA, Wanted
+from weightline.cli.usage import UsageError
+from weightline.cli.waiting import require_exited, wait_aloud
 from weightline.client import Client
+from weightline.client.tracker import SETTLED
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import State
 from weightline.records.units import format_bytes, parse_bytes
@@ -53,7 +56,7 @@ def start(
 
             made = wait_with_progress(client, made)
         elif not no_wait:
-            made = client.wait(made)
+            made = wait_aloud(client, made, SETTLED)
     finally:
         # Even after an interruption the starts go on, and their ids are needed to stop them.
         print_starts(made, json)
@@ -76,16 +79,17 @@ def stop(
     Args:
         ids: The starts.
         version: Also every live start of this version.
-        wait: Return only when the servers have exited.
+        wait: Return only when the servers have exited. Fail if one is `lost`, and so may still run.
     """
     if not ids and version is None:
-        raise WeightlineError(Code.BAD_REQUEST, "say what to stop: start ids, or --version NAME:TAG")
+        raise UsageError("say what to stop: start ids, or --version NAME:TAG")
     client = Client.from_file(cluster)
     stopped = client.stop(ids, version=version)
     if wait:
-        with client.tracker() as tracker:
-            stopped = tracker.wait(stopped, until=())
+        stopped = wait_aloud(client, stopped)
     print_starts(stopped, json)
+    if wait:
+        require_exited(stopped)
 
 
 def starts(

@@ -6,8 +6,8 @@ from msgspec import UNSET
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption
 from weightline.cli.output import print_json, print_table
+from weightline.cli.usage import UsageError
 from weightline.client import Client
-from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import TeamView
 from weightline.records.views import Page
 
@@ -29,7 +29,7 @@ def team(
         unlimited: Withdraw its quota.
     """
     if unlimited and gpus is not None:
-        raise WeightlineError(Code.BAD_REQUEST, "give --gpus or --unlimited, not both")
+        raise UsageError("give --gpus or --unlimited, not both")
     view = Client.from_file(cluster).set_team(name, UNSET if gpus is None and not unlimited else gpus)
     if view.unheard:
         print(f"Note: this does not hold yet in {', '.join(view.unheard)}.", file=sys.stderr)

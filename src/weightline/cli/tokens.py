@@ -4,8 +4,8 @@ import sys
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption
 from weightline.cli.output import format_time, print_json, print_table
+from weightline.cli.usage import UsageError
 from weightline.client import Client
-from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import Role
 from weightline.records.views import Page
 
@@ -31,7 +31,7 @@ def token(
         revoke: Revoke the token of this name.
     """
     if (role, team, days) != (None, None, None) if revoke else role is None:
-        raise WeightlineError(Code.BAD_REQUEST, "give --role to make a token, or only --revoke to revoke one")
+        raise UsageError("give --role to make a token, or only --revoke to revoke one")
     client = Client.from_file(cluster)
     view = client.make_token(name, role, team=team, days=days) if role else client.revoke_token(name)
     if view.unheard:

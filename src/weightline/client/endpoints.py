@@ -1,5 +1,6 @@
 """The replicas that a router may use, and the stream that keeps them up to date."""
 
+import logging
 from collections.abc import Iterable, Iterator
 
 import msgspec
@@ -8,6 +9,8 @@ from weightline.client.events import Event, Stream, decode_start
 from weightline.records.views import Page, Standing, StartView
 
 _decode_page = msgspec.json.Decoder(Page[StartView]).decode
+
+log = logging.getLogger(__name__)
 
 
 class Endpoints(list[StartView]):
@@ -28,7 +31,8 @@ class EndpointStream(Stream[Endpoints]):
         for kind, data in events:
             has_changed = True
             if kind == "endpoints":
-                page = _decode_page(data)
+                if (page := _decode_page(data)).notice:
+                    log.warning("Nothing is listed: %s", page.notice)
                 self._listed = {start.id: start for start in (*page.items, *(page.unconfirmed or ()))}
             elif kind == Standing.GONE:
                 self._listed.pop(decode_start(data).id, None)

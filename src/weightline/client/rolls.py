@@ -14,7 +14,7 @@ POLL_S = 0.25
 NO_SOURCE_S = 15.0
 """Machines try again sooner than this, so a reason from before a repair has gone by then."""
 
-_release = attrgetter("version", "gpus", "runtime", "params", "labels", "with_versions")
+_release = attrgetter("version", "gpus", "runtime", "params", "labels", "with_versions", "machines", "same")
 
 
 def wait_until_settled(

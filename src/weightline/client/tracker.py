@@ -8,8 +8,11 @@ from collections.abc import Callable, Collection, Iterable
 from queue import SimpleQueue
 from typing import Self
 
+from msgspec.structs import replace
+
 from weightline.client.events import EventStream
 from weightline.client.forking import await_before_fork
+from weightline.records.positions import Position
 from weightline.records.reasons import PASSING, Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, State
 from weightline.records.views import StartView
@@ -32,14 +35,16 @@ def _health(start: StartView) -> tuple[object, ...]:
     """What can change in a server that stays in its state. Before it runs, a reason is no event."""
     if start.state not in (State.RUNNING, State.STOPPING):
         return ()
-    return start.endpoint, start.reason and (start.reason.code, start.reason.cause), start.attachments
+    reason = start.reason and (start.reason.code, start.reason.cause)
+    members = [replace(member, progress=None) for member in start.members or ()]
+    return replace(start, progress=None, reason=None, members=()), reason, members
 
 
 class Tracker:
     """Safe to share between threads. It outlasts any outage, and looks up whatever it may have missed.
 
     `on_change` is called for each followed start's first form, each later state or attempt, and each
-    change in a server's reason, endpoint or attachments, one call at a time. It must be quick.
+    change in a server, as of its reason, version or attachments, one call at a time. It must be quick.
     """
 
     def __init__(
@@ -47,7 +52,11 @@ class Tracker:
         events: Callable[[], EventStream],
         lookup: Callable[[Iterable[str]], list[StartView]],
         on_change: OnChange | None,
+        newest_event: Callable[[], str | None] = lambda: None,
     ) -> None:
+        self._newest_event = newest_event
+        self._read_by: dict[str, Position | None] = {}
+        """For servers whose form was read, the last event that may be older. None until that is known."""
         self._events = events
         self._lookup = lookup
         self._on_change = on_change
@@ -96,6 +105,8 @@ class Tracker:
             added = [start for start in starts if start.id not in self._followed]
             for start in added:
                 self._accept(start)
+                if _health(start):
+                    self._read_by[start.id] = None
         # Their events may have passed already.
         self._to_check.put([start.id for start in added if start.state not in ENDED_STATES])
 
@@ -107,6 +118,7 @@ class Tracker:
                     self._forgotten.add(start_id)
                 else:
                     self._followed.pop(start_id, None)
+                    self._read_by.pop(start_id, None)
                     self._forgotten.discard(start_id)
                     self._vanished.discard(start_id)
 
@@ -194,9 +206,19 @@ class Tracker:
                 )
             for start in stream:
                 with self._changed:
+                    if self._may_be_old(start, stream.last_id):
+                        self._see(start, may_be_stale=True)
+                        self._to_check.put([start.id])
+                        continue
+                    self._read_by.pop(start.id, None)
                     if start.id in self._overtaken:
                         self._overtaken[start.id] = True
                     self._see(start)
+
+    def _may_be_old(self, start: StartView, event_id: str | None) -> bool:
+        if event_id is None or start.id not in self._read_by:
+            return False
+        return (last := self._read_by[start.id]) is None or Position.parse(event_id) <= last
 
     def _check(self) -> None:
         while (ids := self._to_check.get()) is not None:
@@ -208,6 +230,7 @@ class Tracker:
                 self._overtaken = dict.fromkeys(ids, False)
             try:
                 found = self._lookup(ids)
+                newest = self._newest_event() if any(map(_health, found)) else None
             except WeightlineError:
                 self._to_check.put(ids)
                 raise
@@ -215,6 +238,8 @@ class Tracker:
                 self._vanished.update(ids)
                 for start in found:
                     self._see(start, may_be_stale=self._overtaken[start.id])
+                    if newest and _health(start) and start.id in self._followed:
+                        self._read_by[start.id] = Position.parse(newest)
                 self._overtaken = {}
                 self._changed.notify_all()
 

@@ -1,10 +1,15 @@
 """Whom a client asks. It is apart from the client, which the commands that run nodes do not load."""
 
-from contextvars import ContextVar
+import threading
 from dataclasses import dataclass
 
-UNANSWERED: ContextVar[tuple[str, ...] | None] = ContextVar("unanswered", default=None)
-"""The sites that are missing from this thread's latest list, if that was one of all sites."""
+
+class _LastList(threading.local):
+    unanswered: tuple[str, ...] | None = None
+
+
+LAST_LIST = _LastList()
+"""The latest list of all sites that this thread has read."""
 
 
 @dataclass(frozen=True)

@@ -100,7 +100,7 @@ def test_bad_input_is_explained_and_writes_nothing(tmp_path, controllers, origin
 )
 def test_a_rate_in_no_clear_unit_is_not_guessed(tmp_path, typed, said):
     result = weightline("init", "--dir", tmp_path, "--controller", "a", "--origin", "s3://w", "--link", typed)
-    assert result.returncode == 1 and said in result.stderr
+    assert result.returncode == 2 and said in result.stderr
 
 
 def test_a_sites_rate_reaches_each_controllers_configuration(tmp_path):

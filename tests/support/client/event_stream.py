@@ -16,6 +16,8 @@ def view(state: State, attempt: int = 1) -> StartView:
 
 
 class Stream:
+    last_id: str | None = None
+
     def __init__(self) -> None:
         self.script: SimpleQueue[StartView | Exception | None] = SimpleQueue()
 

@@ -61,3 +61,14 @@ def test_callers_that_do_not_read_a_long_list_hold_little_memory(up):
         for _ in range(30):
             readers.enter_context(http.open("GET", "/v1/starts"))
         assert process.memory_info().rss - before < 5 * size
+
+
+async def test_a_stream_counts_against_the_budget_and_lasts_while_it_moves(monkeypatch):
+    monkeypatch.setattr(replies, "STALLED_S", math.inf)
+    unread, pieces = replies.UnreadReplies(), []
+
+    async def write(piece):
+        pieces.append((len(piece), unread.make_room("router", SHARE_BYTES)))
+
+    await unread.write("router", Mock(), Mock(write=write), bytes(SHARE_BYTES))
+    assert set(pieces) == {(replies.PIECE_BYTES, False)} and unread.make_room("router", SHARE_BYTES)

@@ -77,7 +77,7 @@ def test_refusals_and_failures_say_why(cluster: LocalCluster) -> None:
         (("detach", web.id, "x"), "has no attachment"),
     ):
         result = weightline(*words, cluster=cluster)
-        assert result.returncode == 1 and cause in result.stderr, result.stderr
+        assert result.returncode == (2 if "NAME=" in cause else 1) and cause in result.stderr, result.stderr
     client = cluster.client()
     assert client.get_start(web.id).state == "running"
     client.stop([web.id, plain.id])

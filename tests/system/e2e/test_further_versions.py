@@ -66,7 +66,7 @@ def test_a_mistake_is_refused_before_anything_is_fetched(
     cluster: LocalCluster, words: tuple, cause: str
 ) -> None:
     result = weightline("start", "base:1", *words, "--no-wait", cluster=cluster)
-    assert result.returncode == 1 and cause in result.stderr
+    assert result.returncode == (2 if "NAME=" in cause else 1) and cause in result.stderr
 
 
 def test_a_deployment_keeps_rolls_and_drops_a_further_version(cluster: LocalCluster) -> None:

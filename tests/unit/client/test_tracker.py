@@ -97,3 +97,23 @@ def test_waiting_ends_with_the_cause_when_no_controller_serves(code, monkeypatch
 
     with Tracker(fail, fail, None) as tracker, pytest.raises(WeightlineError, match="the cause"):
         tracker.wait([view(State.QUEUED)], timeout_s=PATIENCE_S)
+
+
+@pytest.mark.parametrize("change", [{"version": "m:2"}, {"priority": 3}, {"model_dir": "/elsewhere"}])
+def test_any_change_of_a_server_that_was_missed_is_made_up(change):
+    now, seen = msgspec.structs.replace(view(State.RUNNING), **change), []
+    with Tracker(Stream, lambda ids: [now for _ in ids], seen.append) as tracker:
+        tracker.follow([view(State.RUNNING)])
+        eventually(lambda: tracker.latest("s") == now == seen[-1], 10)
+
+
+def test_a_late_stream_never_shows_a_server_as_it_was_before():
+    well = view(State.RUNNING)
+    stream, seen = Stream(), []
+    stream.last_id = "1-7-1"
+    with Tracker(lambda: stream, lambda ids: [well for _ in ids], seen.append, lambda: "1-7") as tracker:
+        tracker.follow([well])
+        stream.script.put(msgspec.structs.replace(well, endpoint="earlier:1"))
+        stream.script.put(view(State.STOPPED))
+        tracker.wait([well], until=(), timeout_s=PATIENCE_S)
+    assert seen == [well, view(State.STOPPED)]

@@ -58,3 +58,10 @@ def test_a_release_whose_files_are_lost_fails_the_wait_unless_that_soon_passes(m
     assert wait(40, 40, asked=lost).settled
     with pytest.raises(WeightlineError, match="lost a file"):
         wait(*[40] * 30, asked=lost)
+
+
+@pytest.mark.parametrize("change", [{"machines": 2}, {"same": "rack"}, {"version": "a:2"}])
+def test_a_wait_fails_if_any_part_of_its_release_is_undone(change):
+    client = SimpleNamespace(get_deployment=lambda _: replace(ASKED, settled=True))
+    with pytest.raises(WeightlineError, match="another release"):
+        Client.wait_for_deployment(client, replace(ASKED, **change))

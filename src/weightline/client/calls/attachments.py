@@ -49,7 +49,9 @@ class AttachmentCalls(Caller):
         latest = attachment
         began = read_at = time.monotonic()
         while True:
-            if latest.version != attachment.version:
+            if latest.version != attachment.version or (
+                latest.version and latest.replicas != attachment.replicas
+            ):
                 raise WeightlineError(Code.CONFLICT, f"the attachment {latest.name} was changed meanwhile")
             if latest.state in (AttachmentState.ATTACHED, AttachmentState.DETACHED):
                 return latest

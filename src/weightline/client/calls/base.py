@@ -14,7 +14,7 @@ from weightline.client.cluster_file import ClusterFile
 from weightline.client.controllers import HEDGE_S, Call, Controllers, at_site
 from weightline.client.events import Stream
 from weightline.client.given_up import GivenUp
-from weightline.common.destination import UNANSWERED, Destination
+from weightline.common.destination import LAST_LIST, Destination
 from weightline.records import views
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import Page, StartView
@@ -89,7 +89,7 @@ class Caller:
     @property
     def unanswered(self) -> tuple[str, ...]:
         """The sites whose items are missing from the list of `all` that this thread read last."""
-        return UNANSWERED.get() or ()
+        return LAST_LIST.unanswered or ()
 
     def __enter__(self) -> Self:
         return self
@@ -133,8 +133,8 @@ class Caller:
         except msgspec.DecodeError as error:
             message = f"cannot read the reply of {answer.controller.url}: {error}"
             raise WeightlineError(Code.BAD_CONFIG, message) from None
-        if isinstance(decoded, Page):
-            UNANSWERED.set(None if decoded.unanswered is msgspec.UNSET else decoded.unanswered)
+        if isinstance(decoded, Page) and decoded.unanswered is not msgspec.UNSET:
+            LAST_LIST.unanswered = decoded.unanswered
         return decoded
 
     def _change(
@@ -184,7 +184,7 @@ class Caller:
             reply = self.call("GET", f"{path}?{urlencode(query, errors='replace')}", page)
             self._told(reply, "Note" if reply.items or reply.unanswered else "Nothing is listed")
             if missing := missing.union(reply.unanswered or ()):
-                UNANSWERED.set(tuple(sorted(missing)))
+                LAST_LIST.unanswered = tuple(sorted(missing))
             yield reply
             if reply.next is None:
                 return

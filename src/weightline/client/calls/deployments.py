@@ -85,7 +85,7 @@ class DeploymentCalls(StartCalls):
 
     def releases(self, name: str) -> list[views.ReleaseView]:
         """A deployment's recent releases, newest first."""
-        return self.call("GET", f"/v1/deployments/{segment(name)}/releases", Page[views.ReleaseView]).items
+        return list(self._pages(f"/v1/deployments/{segment(name)}/releases", Page[views.ReleaseView], {}))
 
     def wait_for_deployment(
         self,

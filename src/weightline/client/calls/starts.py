@@ -48,8 +48,7 @@ class StartCalls(Caller):
         key = new_key() if key is None else key
         body = _starts_body(version, replicas, {**options, "key": key})
         try:
-            self._given_up.settle()
-            return self._told(self.call("POST", "/v1/starts", Page[StartView], body)).items
+            return self._told(self._change("POST", "/v1/starts", Page[StartView], body)).items
         except WeightlineError as error:
             if error.reason.code is not Code.CATALOG_UNAVAILABLE:
                 raise
@@ -73,7 +72,11 @@ class StartCalls(Caller):
 
     def tracker(self, on_change: OnChange | None = None) -> Tracker:
         """Follows any number of starts on one event stream."""
-        return Tracker(self.events, self.lookup, on_change)
+        return Tracker(self.events, self.lookup, on_change, self._newest_event)
+
+    def _newest_event(self) -> str | None:
+        with self.events() as stream:
+            return stream.last_id
 
     def events(
         self,

@@ -1,16 +1,20 @@
 """The calls about versions and their copies."""
 
+import json
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack, overload
 
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from weightline.client.calls.base import LONG_CALL_S, AnyPath, Caller, Reply, log, names_in, segment
 from weightline.records import views
+from weightline.records.headers import TERMS_HEADER
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import RetentionBody, RetentionView
 from weightline.records.teams import TOKEN_PREFIX, TOKEN_UNKNOWN_AT_ORIGIN, OriginPass
+from weightline.records.versions import Terms
 from weightline.records.views import Page, StartView
 
 if TYPE_CHECKING:
@@ -92,25 +96,26 @@ class VersionCalls(Caller):
 
         With `dry_run` it saves nothing, and returns what it would save and on what evidence.
         """
-        only_in, allow_guest = names_in(only_in), names_in(allow_guest)
+        only_in, guests = (tuple(sorted({*names_in(given)})) for given in (only_in, allow_guest))
         with self._explaining_a_refused_pass():
             return self._publisher.publish(
                 version,
                 source,
                 saved=self._saved_version,
-                commit=lambda files, folders, division, patches: self.save_version(
+                terms=Terms(only_in=only_in, guests=guests, in_memory=in_memory),
+                commit=lambda files, folders, division, terms, patches: self.save_version(
                     version,
                     files,
                     gpus=(division.gpus or 1) if gpus is None else gpus,
                     warm=warm,
                     folders=folders,
-                    only_in=only_in,
-                    allow_guest=allow_guest,
+                    only_in=terms.only_in,
+                    allow_guest=terms.guests,
                     machines=division.machines,
                     parts=division.parts,
                     base=options["base"] if patches else None,
                     patches=patches,
-                    in_memory=in_memory,
+                    in_memory=terms.in_memory,
                 ),
                 **options,
             )
@@ -238,10 +243,13 @@ class VersionCalls(Caller):
             )
             raise WeightlineError.of(replace(error.reason, message=message)) from None
 
-    def _saved_version(self, version: str) -> views.VersionView | None:
+    def _saved_version(self, version: str, terms: Terms | None) -> views.VersionView | None:
+        stated = {TERMS_HEADER: json.dumps(to_builtins(terms))} if terms else {}
         try:
             path = f"/v1/versions/{segment(version)}"
-            return self.call("GET", path, views.VersionView, headers={views.PUBLISHING_HEADER: "true"})
+            return self.call(
+                "GET", path, views.VersionView, headers={**stated, views.PUBLISHING_HEADER: "true"}
+            )
         except WeightlineError as error:
             if error.reason.code is Code.UNKNOWN_VERSION:
                 return None

@@ -10,6 +10,7 @@ from typing import Any
 from msgspec import to_builtins
 
 from weightline.controller.api.context import Api
+from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.routes import Lane, Route, Routes
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
@@ -106,7 +107,10 @@ async def list_changes(api: Api, query: ChangesQuery, viewer: Viewer = WHOLE_FLE
 
     names = (name for name in api.state.changes if (name < after if backwards and after else name > after))
     found = map(api.state.changes.get, sorted(names, reverse=backwards))
-    return await api.pacer.page(map(view, found), query.limit, lambda change: change.id)
+    page = await api.pacer.page(map(view, found), query.limit, lambda change: change.id)
+    return with_notice(
+        api, page, deployment=query.deployment, principal=None if viewer.team else query.principal
+    )
 
 
 def _is_shown(change: LoggedChange, query: ChangesQuery, viewer: Viewer) -> bool:

@@ -10,6 +10,7 @@ from msgspec import Meta
 from weightline.controller.api.context import Api
 from weightline.controller.api.eventlog import Position
 from weightline.controller.api.events import EVENT_STREAM, stream
+from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
@@ -55,7 +56,8 @@ async def list_all_endpoints(
     """List the endpoints of all deployments. With `Accept: text/event-stream`, it is /v1/endpoints/stream."""
     after = query.after
     await _catch_up(api, query.deployment)
-    return await _page(api, query.deployment, query.attached, after, query.limit, viewer)
+    page = await _page(api, query.deployment, query.attached, after, query.limit, viewer)
+    return with_notice(api, page, deployment=query.deployment)
 
 
 @routes("GET /v1/endpoints/stream", "read", Lane.STREAM, EVENT_STREAM)
@@ -94,7 +96,9 @@ async def stream_endpoints(
         latest = {s.name: s for s in starts if s.deployment and query.deployment in (None, s.deployment)}
         return list(map(tell, filter(viewer.has, latest.values()))), reached
 
-    return await stream(api, request, viewer, position, read, _event("endpoints", first))
+    opening = [_event("endpoints", with_notice(api, first, deployment=query.deployment))]
+    del first  # The stream may last for days.
+    return await stream(api, request, viewer, position, read, opening)
 
 
 def _event(kind: str, data: object) -> bytes:

@@ -1,17 +1,14 @@
 """Recent events. A listener is only a position in this log."""
 
 import asyncio
-import re
 from bisect import bisect_right
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from operator import attrgetter
-from typing import NamedTuple
 
 import msgspec
 
-from weightline.records.names import shown
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.positions import Position as Position
 from weightline.records.starts import Start
 from weightline.records.views import StartView
 
@@ -19,28 +16,6 @@ MAX_EVENTS = 100_000
 MAX_READ_EVENTS = 250
 KEPT_BYTES = 4_096
 """A larger event, as of a server with many attachments, is encoded for each listener."""
-_WHOLE = 10**9
-_ID = re.compile(r"([0-9]{1,18})-([0-9]{1,18})(?:-([0-9]{1,9}))?")
-
-
-class Position(NamedTuple):
-    """A place in the stream: after the first `events` of a catalog revision.
-
-    Every controller numbers events alike.
-    """
-
-    generation: int
-    revision: int
-    events: int = _WHOLE
-
-    @classmethod
-    def parse(cls, event_id: str) -> "Position":
-        if match := _ID.fullmatch(event_id.strip()):
-            return cls(*(int(number) for number in match.groups() if number))
-        raise WeightlineError(Code.BAD_REQUEST, f"Last-Event-ID {shown(event_id)} is not the id of an event")
-
-    def __str__(self) -> str:
-        return "-".join(map(str, self if self.events < _WHOLE else self[:2]))
 
 
 class _Event(msgspec.Struct, gc=False):

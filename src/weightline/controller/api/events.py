@@ -1,6 +1,5 @@
 """Server-sent events."""
 
-import asyncio
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -9,6 +8,7 @@ from aiohttp import web
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.eventlog import Position
+from weightline.controller.api.replies import WRITE
 from weightline.controller.api.routes import ACCEPTED_TOKENS, Lane, Routes
 from weightline.controller.api.starts import States, states_in
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
@@ -19,7 +19,6 @@ from weightline.records.views import Body
 TICK_S = 0.25
 CUT_OFF_S = 3.0
 """The scheduler commits several times a second, so a mirror that is still for this long is cut off."""
-SLOW_LISTENER_S = 10.0
 EVENT_STREAM = "text/event-stream"
 
 Reader = Callable[[Position], tuple[list[bytes], Position]]
@@ -66,13 +65,13 @@ async def stream_events(
             f"the events after {position} are no longer kept; "
             "connect without Last-Event-ID, then list the starts to see what was missed",
         )
-    return await stream(api, request, viewer, position, lambda after: api.events.read(after, is_wanted))
+    return await stream(api, request, viewer, position, lambda after: api.events.read(after, is_wanted), [])
 
 
 async def stream(
-    api: Api, request: web.Request, viewer: Viewer, position: Position, read: Reader, first: bytes = b""
+    api: Api, request: web.Request, viewer: Viewer, position: Position, read: Reader, first: list[bytes]
 ) -> web.StreamResponse:
-    """Sends `first`, and then what `read` makes of the log from that position on."""
+    """Sends and empties `first`, and then sends what `read` makes of the log from that position on."""
 
     def censored(after: Position) -> tuple[list[bytes], Position]:
         events, reached = read(after)
@@ -83,8 +82,9 @@ async def stream(
     with suppress(ConnectionError):
         await response.prepare(request)
         try:
-            async with asyncio.timeout(SLOW_LISTENER_S):
-                await response.write(viewer.censor(first) + _tick(position))
+            while first:
+                await request[WRITE](request, response, viewer.censor(first.pop(0)))
+            await request[WRITE](request, response, _tick(position))
             await _follow(api, request, response, position, censored)
         except TimeoutError:
             if request.transport:
@@ -106,8 +106,7 @@ async def _follow(
                 return
         if reached != position:
             position, moved_at = reached, now
-            async with asyncio.timeout(SLOW_LISTENER_S):
-                await response.write(b"".join(events) or _tick(position))
+            await request[WRITE](request, response, b"".join(events) or _tick(position))
         elif now > moved_at + CUT_OFF_S:
             return
         if position == log.newest:

@@ -3,6 +3,8 @@
 That is no error: programs ask about a version before it is published, and a machine after it has gone.
 """
 
+from typing import get_args
+
 from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
@@ -10,6 +12,7 @@ from weightline.records.deployments import Deployment
 from weightline.records.machines import Machine
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import WeightlineError
+from weightline.records.teams import Role
 from weightline.records.versions import Version
 from weightline.records.views import Item, Page
 from weightline.sites.names import could_exist
@@ -32,6 +35,8 @@ def _exists(api: Api, kind: str, name: str) -> bool:
         return any(machine.spec.rack == name for machine in api.state.machines.values())
     if kind == "version" and _may_be_saved_elsewhere(api, name):
         return True
+    if kind == "principal":
+        return name in api.state.tokens or name in get_args(Role)
     return name in api.state.tables[_RECORDS[kind]]
 
 

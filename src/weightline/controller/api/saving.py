@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from typing import NoReturn
 
-from msgspec import msgpack
+from msgspec import DecodeError, json, msgpack
 from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
@@ -50,6 +50,14 @@ async def terms_of(api: Api, body: VersionBody) -> Terms:
     if terms != Terms():
         await api.require_upgrade("a version's parts, regions, guests and `in_memory`")
     return terms
+
+
+def check_stated_terms(api: Api, stated: str) -> None:
+    try:
+        terms = json.decode(stated.encode(errors="replace"), type=Terms)
+    except DecodeError as error:
+        raise WeightlineError(Code.BAD_REQUEST, f"the terms cannot be read: {error}") from None
+    check_places(terms, api.state.sites)
 
 
 async def save_new(

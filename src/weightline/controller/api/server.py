@@ -221,6 +221,7 @@ class _Front:
             self._refused[route.handler].inc()
             return failure_response(self._overloaded)
         began = time.monotonic()
+        self._unread.offer(caller.source, request)
         try:
             if not (route or request.path == "/" or request.path.startswith(OPEN_PATHS)):
                 await self._authorise(request, None)

@@ -17,7 +17,7 @@ from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.refusals import final_under, use_up
 from weightline.controller.api.routes import Lane, Routes
-from weightline.controller.api.saving import finish_save, save_new, take_key, terms_of
+from weightline.controller.api.saving import check_stated_terms, finish_save, save_new, take_key, terms_of
 from weightline.controller.api.version_lists import page_of_versions
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.controller.leader.audit import SAVE_WAITS_S
@@ -26,6 +26,7 @@ from weightline.policy.sites.places import not_allowed
 from weightline.protocol.messages import VerifyCopies
 from weightline.records import views
 from weightline.records.commands import WarmVersion
+from weightline.records.headers import TERMS_HEADER
 from weightline.records.machines import Machine
 from weightline.records.manifests import check_files, check_folders
 from weightline.records.names import copy_name, shown
@@ -110,7 +111,8 @@ async def get_version(api: Api, version: str, request: web.Request) -> VersionVi
     if views.PUBLISHING_HEADER in request.headers:
         api.core.recovery.refuse_in_drill("save a version")
         api.core.names.refuse_in_guest("save a version")
-    await finish_save(api, version)
+    if not await finish_save(api, version) and TERMS_HEADER in request.headers:
+        check_stated_terms(api, request.headers[TERMS_HEADER])
     saved = await api.whole_version(version)
     if views.PUBLISHING_HEADER in request.headers:
         await api.core.names.announce_again(saved)

@@ -1,6 +1,5 @@
 """Has the site that a call names answer it, under the caller's name and key."""
 
-import asyncio
 import re
 import secrets
 from collections.abc import AsyncGenerator, Mapping
@@ -14,8 +13,8 @@ from prometheus_client import Counter
 
 from weightline.controller.api.across.tunnels import HOLD_S, Tunnels
 from weightline.controller.api.context import Api
-from weightline.controller.api.events import SLOW_LISTENER_S
 from weightline.controller.api.inputs import SITE, unpacked
+from weightline.controller.api.replies import WRITE
 from weightline.controller.api.routes import Route
 from weightline.records.anywhere import SITE_UNREACHABLE
 from weightline.records.limits import MAX_REQUEST_BYTES
@@ -82,8 +81,7 @@ class Forwarder:
                 async for piece in pieces:
                     if self._api.closing or self._api.role_of(request) not in route.accepted:
                         break
-                    async with asyncio.timeout(SLOW_LISTENER_S):
-                        await response.write(piece.data)
+                    await request[WRITE](request, response, piece.data)
                 else:
                     return response
             if request.transport:
