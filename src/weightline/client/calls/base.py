@@ -145,14 +145,16 @@ class Caller:
         body: object = None,
         if_match: str | None = None,
         hedge_s: float = HEDGE_S,
+        is_start: bool = False,
     ) -> Reply:
         """A call that could undo a later one, or be undone by an earlier one."""
-        self._given_up.settle()
+        self._given_up.settle(is_start)
         return self._given_up.make(
             lambda key, limit_s: self.call(
                 method, path, reply, body, timeout_s=limit_s, hedge_s=hedge_s, if_match=if_match, key=key
             ),
             self._timeout_s,
+            is_start,
         )
 
     def _told(self, reply: Noticed, heading: str = "Note") -> Noticed:

@@ -48,7 +48,7 @@ class StartCalls(Caller):
         key = new_key() if key is None else key
         body = _starts_body(version, replicas, {**options, "key": key})
         try:
-            return self._told(self._change("POST", "/v1/starts", Page[StartView], body)).items
+            return self._told(self._change("POST", "/v1/starts", Page[StartView], body, is_start=True)).items
         except WeightlineError as error:
             if error.reason.code is not Code.CATALOG_UNAVAILABLE:
                 raise
