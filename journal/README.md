@@ -163,6 +163,19 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [cutting-links](cutting-links.md) | Partitions and crashes without root | Where the nodes read the switch, by stand-ins |
 | [manual-from-the-code](manual-from-the-code.md) | Generating the reference, and running the commands of the runbooks | |
 
+## Faults of 0.7.0
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [exact-clones](exact-clones.md) | An exact clone of a virtual machine | |
+| [following-a-start-elsewhere](following-a-start-elsewhere.md) | Following a start elsewhere | |
+| [links-between-sites](links-between-sites.md) | Links between sites | |
+| [one-model-of-room](one-model-of-room.md) | One model of room | |
+| [sealed-caches](sealed-caches.md) | Sealed caches | |
+| [signs-of-life](signs-of-life.md) | Telling a hung server from a busy one | |
+| [what-stays-open-about-copies](what-stays-open-about-copies.md) | What stays open about copies, and why | |
+| [which-catalog-is-current](which-catalog-is-current.md) | Which catalog is the current one | |
+
 ## Bugs
 
 Each entry says who found a bug, how it showed, its cause, the fix, its test and its cost. [cost-of-correctness](cost-of-correctness.md) measures the fixes together.
@@ -170,21 +183,35 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | Entry | Bug |
 |---|---|
 | [accept_loss_of_all_disks_forgets_retirements](bugs/accept_loss_of_all_disks_forgets_retirements.md) | Accepting the loss of every disk forgot retirements and revocations |
+| [accept_of_one_shard_waives_the_others](bugs/accept_of_one_shard_waives_the_others.md) | Accepting one missing shard waived the others |
 | [adapter_leaks_into_base_requests](bugs/adapter_leaks_into_base_requests.md) | An adapter of the embeddings changed the base model's answers |
+| [adapter_with_no_tensors_is_saved](bugs/adapter_with_no_tensors_is_saved.md) | An adapter with no tensors was saved as whole |
 | [address_change_strands_a_deployment](bugs/address_change_strands_a_deployment.md) | A machine that lost its address kept getting replicas |
 | [adopted_deployment_takes_its_canary](bugs/adopted_deployment_takes_its_canary.md) | A deployment that the backup lacked took its canary's release |
 | [adopted_pod_passes_for_sound_on_the_old_disk](bugs/adopted_pod_passes_for_sound_on_the_old_disk.md) | After a disk swap, a Pod on the old disk was adopted as sound |
 | [adopted_server_answers_from_rot](bugs/adopted_server_answers_from_rot.md) | An adopted server answered from rot |
 | [adoption_takes_back_a_deleted_pods_gpus](bugs/adoption_takes_back_a_deleted_pods_gpus.md) | A force-deleted Pod's start counted its GPUs again once it was adopted |
+| [advised_repair_of_a_version_in_memory_fails](bugs/advised_repair_of_a_version_in_memory_fails.md) | The advised repair of a version in memory failed |
 | [agent_cut_off_in_a_rotation_stays_locked_out](bugs/agent_cut_off_in_a_rotation_stays_locked_out.md) | An agent that was cut off during a rotation stayed locked out |
 | [agent_kills_a_contained_agents_servers](bugs/agent_kills_a_contained_agents_servers.md) | An agent killed the servers of a contained agent whose store has the same path |
 | [agent_restart_after_a_swap_breaks_the_budget](bugs/agent_restart_after_a_swap_breaks_the_budget.md) | After a disk swap, an agent's restart got sound Pods deleted against their budget |
 | [agent_restart_forgets_damage](bugs/agent_restart_forgets_damage.md) | A Pod stayed on a damaged copy |
 | [allowance_change_lifts_refused_gates](bugs/allowance_change_lifts_refused_gates.md) | An unrelated change lifted refused Pods' gates |
 | [alternating_proofs_never_end](bugs/alternating_proofs_never_end.md) | Two proofs that kept breaking off undid each other |
+| [any_purge_deletes_another_sites_repaired_version](bugs/any_purge_deletes_another_sites_repaired_version.md) | Any purge deleted the files of another site's repaired version |
+| [anywhere_burst_is_refused_beside_idle_sites](bugs/anywhere_burst_is_refused_beside_idle_sites.md) | A burst with `anywhere` was refused while other sites were idle |
+| [anywhere_does_not_preempt_beside_another_request](bugs/anywhere_does_not_preempt_beside_another_request.md) | A high priority was refused if another request was on its way to the same site |
+| [anywhere_events_skip_a_state](bugs/anywhere_events_skip_a_state.md) | The events of a start of `anywhere` skipped `placed` |
+| [anywhere_is_refused_while_a_site_imports](bugs/anywhere_is_refused_while_a_site_imports.md) | `anywhere` called a well site unreachable while that imported the version |
+| [anywhere_key_conflicts_once_named](bugs/anywhere_key_conflicts_once_named.md) | A retry with `anywhere` got 409 once the cluster had a name |
+| [anywhere_read_goes_back](bugs/anywhere_read_goes_back.md) | A start of `anywhere` read as `running` after its stop was acknowledged |
+| [anywhere_says_too_large_during_a_cut](bugs/anywhere_says_too_large_during_a_cut.md) | `anywhere` said `model_too_large` of a version that fits a site that was cut off |
 | [archived_file_counts_as_present](bugs/archived_file_counts_as_present.md) | An archived or denied object counted as present |
 | [archived_source_is_called_changed](bugs/archived_source_is_called_changed.md) | An archived object in a source was said to have changed |
+| [attach_after_an_upgrade_kills_the_server](bugs/attach_after_an_upgrade_kills_the_server.md) | An attachment killed a server whose agent's old installation was gone |
+| [attach_calls_a_queued_start_ended](bugs/attach_calls_a_queued_start_ended.md) | `attach` said that a start had ended, while it was queued for another site |
 | [attach_gets_the_old_model_dir](bugs/attach_gets_the_old_model_dir.md) | A hook that waited behind a reload got the old `model_dir` |
+| [attach_wait_never_ends_on_a_failing_deployment](bugs/attach_wait_never_ends_on_a_failing_deployment.md) | `attach --wait` never ended on a deployment whose servers kept failing |
 | [attached_adapter_is_not_applied](bugs/attached_adapter_is_not_applied.md) | An adapter was `attached` and had no effect |
 | [attachment_comes_from_a_replaced_disk](bugs/attachment_comes_from_a_replaced_disk.md) | An attachment was verified on a new disk and mounted from the old |
 | [attachments_break_a_machines_orders](bugs/attachments_break_a_machines_orders.md) | Attachments within all limits left a machine without orders |
@@ -192,11 +219,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [autoscaler_after_restore_kills_all_replicas](bugs/autoscaler_after_restore_kills_all_replicas.md) | A count that was set just after a restore killed every serving replica, with no drain |
 | [autoscaler_revives_a_deleted_deployment](bugs/autoscaler_revives_a_deleted_deployment.md) | After a restore, an autoscaler's count revived a deleted deployment |
 | [autoscaler_revives_an_old_release](bugs/autoscaler_revives_an_old_release.md) | After a restore, an autoscaler's count brought the backup's release back |
+| [autoscalers_take_each_others_demand](bugs/autoscalers_take_each_others_demand.md) | The example autoscalers erased each other's demand |
 | [azure_upload_fails_on_one_lost_reply](bugs/azure_upload_fails_on_one_lost_reply.md) | One lost reply failed an upload to Azure |
 | [backup_replaces_other_files](bugs/backup_replaces_other_files.md) | A backup replaced devices and links, and hung on a pipe |
 | [backups_declare_dead_lets_a_purge_through](bugs/backups_declare_dead_lets_a_purge_through.md) | A purge deleted a serving version on a `declare-dead` that only the backup remembered |
 | [bad_adapter_ends_every_replica](bugs/bad_adapter_ends_every_replica.md) | An adapter that did its harm late kept a whole deployment down |
 | [bad_cache_outlives_rollback](bugs/bad_cache_outlives_rollback.md) | A bad cache outlived its rollback |
+| [bad_group_sets_a_sound_machine_aside](bugs/bad_group_sets_a_sound_machine_aside.md) | A program that cannot run as a group got a sound machine set aside |
 | [bad_release_becomes_the_last_good](bugs/bad_release_becomes_the_last_good.md) | A rollback could end on a release that was bad too |
 | [bad_release_blames_a_sound_adapter](bugs/bad_release_blames_a_sound_adapter.md) | A crashing release was rolled out, since a sound adapter took the blame |
 | [bad_release_loses_a_rolls_room](bugs/bad_release_loses_a_rolls_room.md) | A roll lost its room when its first new server failed |
@@ -204,6 +233,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [bad_sector_at_origin_is_never_flagged](bugs/bad_sector_at_origin_is_never_flagged.md) | A bad sector at the own origin looked like an outage |
 | [boot_trim_deletes_cache_in_use](bugs/boot_trim_deletes_cache_in_use.md) | The trim at start-up deleted a cache in use |
 | [broken_deployment_starves_an_equal](bugs/broken_deployment_starves_an_equal.md) | A deployment that never started kept idle GPUs from an equal |
+| [broken_group_does_not_preempt](bugs/broken_group_does_not_preempt.md) | A group that lost a machine stayed down beside preemptible work |
 | [broken_groups_hold_each_others_gpus](bugs/broken_groups_hold_each_others_gpus.md) | Two broken groups each kept the machine that the other's replacement needed |
 | [broken_machine_rolls_back_a_smaller_release](bugs/broken_machine_rolls_back_a_smaller_release.md) | One broken machine rolled back a release that needs fewer GPUs, with no trial |
 | [broken_machine_undoes_a_finished_roll](bugs/broken_machine_undoes_a_finished_roll.md) | A machine that broke after a roll got the good release rolled back |
@@ -220,12 +250,19 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [cache_keeps_a_replaced_file](bugs/cache_keeps_a_replaced_file.md) | A server read a mix of old and new files from a cache |
 | [calls_without_a_body_ignore_one](bugs/calls_without_a_body_ignore_one.md) | Calls that take no body accepted any |
 | [canary_grows_into_a_reservation](bugs/canary_grows_into_a_reservation.md) | A deployment with a canary grew into another's reservation |
+| [canary_is_charged_for_every_new_replica](bugs/canary_is_charged_for_every_new_replica.md) | Beside a wide canary, replicas that fit the quota were refused |
 | [canary_set_again_revives_the_backups_release](bugs/canary_set_again_revives_the_backups_release.md) | Setting a canary again revived the backup's release |
+| [canary_undoes_a_rollback](bugs/canary_undoes_a_rollback.md) | A canary during a rollback brought the bad release back |
+| [canarys_deployment_preempts_beside_free_gpus](bugs/canarys_deployment_preempts_beside_free_gpus.md) | Beside a canary, a higher count preempted although GPUs were free |
 | [catalog_leads](bugs/catalog_leads.md) | Four ways to hold up or mislead a controller |
 | [change_of_user_forgets_servers](bugs/change_of_user_forgets_servers.md) | An agent under another user forgot its servers |
+| [changes_leave_out_writes](bugs/changes_leave_out_writes.md) | `changes` left out a repair, and hid from a team an attachment to its replica |
 | [checker_probes](bugs/checker_probes.md) | The fault suite's checker excused more than the promises do |
 | [chmod_hides_an_unfinished_rsync](bugs/chmod_hides_an_unfinished_rsync.md) | After a `chmod`, an unfinished rsync was saved as a mix of two checkpoints |
 | [cleared_release_is_still_called_a_crash_loop](bugs/cleared_release_is_still_called_a_crash_loop.md) | A release that its trial had cleared was still called a crash loop |
+| [client_forgets_unanswered_sites](bugs/client_forgets_unanswered_sites.md) | The client forgot which sites had not answered |
+| [closed_port_is_healthy_after_a_restart](bugs/closed_port_is_healthy_after_a_restart.md) | After an agent's restart, a closed port counted as healthy |
+| [closed_site_keeps_files_after_a_move](bugs/closed_site_keeps_files_after_a_move.md) | A site that had closed kept files for ever, once its fleet's last site had moved |
 | [closed_subfolder_counts_as_damage](bugs/closed_subfolder_counts_as_damage.md) | A sound copy with a closed subfolder was called damaged |
 | [cloud_debian_gets_old_etcd](bugs/cloud_debian_gets_old_etcd.md) | Debian with a list of mirrors got etcd 3.4 |
 | [comment_in_origin_token_file](bugs/comment_in_origin_token_file.md) | Each word of a comment in `origin-read.token` was a token |
@@ -247,14 +284,18 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [controller_lost_in_a_rotation_cannot_be_replaced](bugs/controller_lost_in_a_rotation_cannot_be_replaced.md) | A controller that was lost between two steps of a rotation could not be replaced |
 | [controller_takes_the_origins_place](bugs/controller_takes_the_origins_place.md) | A new controller could be given the origin's address or name |
 | [controllers_cannot_be_scaled_to_zero](bugs/controllers_cannot_be_scaled_to_zero.md) | Scaling the controllers to zero left some of them running |
+| [copies_are_evicted_for_a_start_that_fails](bugs/copies_are_evicted_for_a_start_that_fails.md) | A copy was evicted for a start that could not get enough room |
 | [copies_from_before_a_takeover_undo_revocations](bugs/copies_from_before_a_takeover_undo_revocations.md) | Folder copies from before a takeover undid revocations |
+| [cordon_calls_off_a_spot_drain](bugs/cordon_calls_off_a_spot_drain.md) | `cordon` called off a spot machine's drain |
 | [count_keeps_only_the_rolled_back_release](bugs/count_keeps_only_the_rolled_back_release.md) | After a restore, a count kept only the release that had been rolled back |
+| [count_of_zero_forgets_the_release_that_served](bugs/count_of_zero_forgets_the_release_that_served.md) | A count of 0 forgot which release had served |
 | [crash_at_launch_fails_placed_start](bugs/crash_at_launch_fails_placed_start.md) | Two steps that should have been one |
 | [crashed_replica_is_held_back_for_good](bugs/crashed_replica_is_held_back_for_good.md) | A crashed replica's GPUs were reserved for a replica that could not fit |
 | [crashes_undo_a_rollback](bugs/crashes_undo_a_rollback.md) | Four crashes undid a `rollback` |
 | [crossed_bursts_wait_on_each_other](bugs/crossed_bursts_wait_on_each_other.md) | Two bursts that shared a file waited on each other |
 | [ctrl_c_is_lost](bugs/ctrl_c_is_lost.md) | `weightline bench` could ignore a Ctrl-C |
 | [cut_off_controller_hides_alerts](bugs/cut_off_controller_hides_alerts.md) | A cut-off controller's metrics hid true alerts and raised false ones |
+| [cut_vocabulary_is_saved](bugs/cut_vocabulary_is_saved.md) | A vocabulary that was cut short was saved |
 | [cut_weights_pass_by_their_first_bytes](bugs/cut_weights_pass_by_their_first_bytes.md) | Damaged weights passed because of their first bytes |
 | [cut_weights_under_another_name](bugs/cut_weights_under_another_name.md) | Cut weights were saved under a name with no known suffix |
 | [daemon_and_pin_read_rot](bugs/daemon_and_pin_read_rot.md) | A daemon's server and the user of a `pin` start read rot |
@@ -265,8 +306,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [damaged_copy_returns_after_restart](bugs/damaged_copy_returns_after_restart.md) | A damaged copy was listed again after a restart |
 | [damaged_deletion_mark_is_trusted](bugs/damaged_deletion_mark_is_trusted.md) | A damaged mark of a deletion brought the record back |
 | [damaged_replica_keeps_its_traffic](bugs/damaged_replica_keeps_its_traffic.md) | A replica on a damaged copy kept its traffic |
+| [damaged_safetensors_header_is_saved](bugs/damaged_safetensors_header_is_saved.md) | A damaged safetensors header was saved |
 | [dead_driver_holds_nothing_back](bugs/dead_driver_holds_nothing_back.md) | A container restarted unchecked while the CSI driver was down |
+| [dead_gateway_stalls_other_sites](bugs/dead_gateway_stalls_other_sites.md) | A gateway that died during a fetch was never replaced |
 | [dead_mount_stalls_every_launch](bugs/dead_mount_stalls_every_launch.md) | A dead mount inside a hidden folder stalled every launch |
+| [dead_server_is_running_with_no_reason](bugs/dead_server_is_running_with_no_reason.md) | After a power cut, a dead server was shown as `running` with no reason |
 | [dead_trial_replica_counts_as_lasting](bugs/dead_trial_replica_counts_as_lasting.md) | A trial's replica that had ended unseen counted as having lasted |
 | [deaf_standby_loses_the_fleet](bugs/deaf_standby_loses_the_fleet.md) | A standby that could not hear some machines declared them dead |
 | [declared_dead_machine_is_awaited_again](bugs/declared_dead_machine_is_awaited_again.md) | A machine that was declared dead after a takeover is awaited again |
@@ -284,6 +328,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [deleted_pods_gpus_count_as_taken](bugs/deleted_pods_gpus_count_as_taken.md) | A gated Pod was told that no node had room, although Kubernetes had freed the GPUs |
 | [deletion_during_recovery_is_not_remembered](bugs/deletion_during_recovery_is_not_remembered.md) | A deletion during a recovery was not remembered |
 | [demoted_token_keeps_its_stream](bugs/demoted_token_keeps_its_stream.md) | A demoted token kept its stream, and the gate's token relabelled plain machines |
+| [dense_module_without_weights_is_saved](bugs/dense_module_without_weights_is_saved.md) | A Dense module with no weights was saved |
 | [deployment_serves_two_contents_of_one_name](bugs/deployment_serves_two_contents_of_one_name.md) | One deployment served two contents under one name |
 | [deployments_pass_the_queue_limit](bugs/deployments_pass_the_queue_limit.md) | Deployments queued more starts than the limit |
 | [describe_hides_why_a_pod_is_gated](bugs/describe_hides_why_a_pod_is_gated.md) | `kubectl describe` showed no reason for a gated Pod, and a false one after a reboot |
@@ -298,6 +343,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [download_into_an_empty_subfolder_is_unseen](bugs/download_into_an_empty_subfolder_is_unseen.md) | A stopped download into a subfolder was not seen before its first file had arrived |
 | [drain_after_one_crash_drops_an_adapter](bugs/drain_after_one_crash_drops_an_adapter.md) | After one crash, a drain left a sound adapter on no replica |
 | [drain_ends_a_commit_early](bugs/drain_ends_a_commit_early.md) | A drain could end one commit early |
+| [drain_ignores_min_ready](bugs/drain_ignores_min_ready.md) | A machine's drain did not keep to `min_ready_s` |
+| [drain_is_cut_for_gpus_that_nobody_can_use](bugs/drain_is_cut_for_gpus_that_nobody_can_use.md) | A drain was cut short for GPUs that no replica could use |
+| [drain_loses_a_version_held_under_a_retired_tag](bugs/drain_loses_a_version_held_under_a_retired_tag.md) | A lost version was not rescued from the copy of a retired tag |
 | [drain_never_ends_beside_a_holder_in_memory](bugs/drain_never_ends_beside_a_holder_in_memory.md) | A drain never ended beside holders in memory |
 | [drain_omits_a_default_pin](bugs/drain_omits_a_default_pin.md) | `drain` did not name a replica whose runtime was `pin` by default |
 | [drain_passes_an_unlistable_store](bugs/drain_passes_an_unlistable_store.md) | `drain --wait` and `forget` passed a machine that could not list its store |
@@ -309,11 +357,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [drill_forget_kills_production_machine](bugs/drill_forget_kills_production_machine.md) | A `forget` in a standby's drill killed that machine's servers in production |
 | [drill_gives_out_lasting_origin_tokens](bugs/drill_gives_out_lasting_origin_tokens.md) | A drill gave out a token for production's origin that nothing ended |
 | [drill_makes_production_take_its_keys_for_lost](bugs/drill_makes_production_take_its_keys_for_lost.md) | After a drill, production took its own backup for a lost cluster's |
+| [drill_of_a_site_lacks_versions](bugs/drill_of_a_site_lacks_versions.md) | A site's drill lacked the other sites' versions |
 | [drilled_standby_forgets_later_revocations](bugs/drilled_standby_forgets_later_revocations.md) | A drilled standby missed what production had done since |
 | [drilled_standby_locks_out_the_fleet](bugs/drilled_standby_locks_out_the_fleet.md) | A standby that had had a drill locked every machine out at the real takeover |
 | [drilled_standby_refuses_the_successors_backup](bugs/drilled_standby_refuses_the_successors_backup.md) | A drilled standby refuses the backup of production's successor |
 | [driver_mounts_from_a_replaced_disk](bugs/driver_mounts_from_a_replaced_disk.md) | A Pod mounted unverified bytes from a replaced disk |
 | [dropped_large_packets_stall_fetches](bugs/dropped_large_packets_stall_fetches.md) | Dropped large packets stalled fetches |
+| [dry_run_passes_what_publish_refuses](bugs/dry_run_passes_what_publish_refuses.md) | A dry run passed terms that a publish refuses |
 | [early_eviction_drops_a_shared_file](bugs/early_eviction_drops_a_shared_file.md) | An early eviction dropped a file that the newcomer shared |
 | [early_server_loses_its_folder_on_xfs](bugs/early_server_loses_its_folder_on_xfs.md) | An early server lost its folder when XFS shut down |
 | [early_server_meets_an_unread_shared_file](bugs/early_server_meets_an_unread_shared_file.md) | An early server could meet rot beneath a file that it shared with an older version |
@@ -322,10 +372,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [edited_runtime_unguards_a_direct_reader](bugs/edited_runtime_unguards_a_direct_reader.md) | After an edit of `direct_io`, an older server read an unchecked disk |
 | [emptied_allowance_stays_in_force](bugs/emptied_allowance_stays_in_force.md) | A withdrawn allowance stayed in force |
 | [emptied_store_keeps_pods_on_no_files](bugs/emptied_store_keeps_pods_on_no_files.md) | A budget kept Pods on an empty folder if the store was emptied under a running agent |
+| [empty_deployment_takes_too_many_attachments](bugs/empty_deployment_takes_too_many_attachments.md) | A deployment without replicas accepted more attachments than a server takes |
 | [enclave_devices_are_hidden_as_disks](bugs/enclave_devices_are_hidden_as_disks.md) | `/dev/sgx_enclave` was hidden as a disk |
 | [endless_rehash_without_leases](bugs/endless_rehash_without_leases.md) | An idle agent hashed one copy for ever |
 | [endpoints_404_after_restore](bugs/endpoints_404_after_restore.md) | A deployment made since the backup gave 404 |
+| [engine_on_one_machine_gets_one_gpu](bugs/engine_on_one_machine_gets_one_gpu.md) | An engine of four ranks got one GPU |
 | [enrolment_holds_memory_without_a_token](bugs/enrolment_holds_memory_without_a_token.md) | Unfinished enrolments exhausted a controller's memory |
+| [error_text_as_settings_is_saved](bugs/error_text_as_settings_is_saved.md) | An error's text was saved as settings |
 | [every_controller_reads_a_drained_copy](bugs/every_controller_reads_a_drained_copy.md) | Every controller read a drained machine's copies at the origin |
 | [evicted_base_leaves_nothing_for_a_reboot](bugs/evicted_base_leaves_nothing_for_a_reboot.md) | A version in memory was never written once its base had gone |
 | [exclude_of_one_path_drops_its_namesakes](bugs/exclude_of_one_path_drops_its_namesakes.md) | Excluding one file by its path left out its namesakes |
@@ -333,6 +386,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [failed_group_still_serves](bugs/failed_group_still_serves.md) | A group was `failed` while its rank 0 still answered |
 | [failed_hub_download_is_saved](bugs/failed_hub_download_is_saved.md) | A Hugging Face download that had failed was saved |
 | [failed_launch_gives_gpus_to_a_lower_priority](bugs/failed_launch_gives_gpus_to_a_lower_priority.md) | One failed launch gave a deployment's GPUs to a lower priority |
+| [failed_launch_leaks_its_prestarted_process](bugs/failed_launch_leaks_its_prestarted_process.md) | A failed launch left its prestarted process on the GPUs |
 | [failed_publish_breaks_saved_version](bugs/failed_publish_breaks_saved_version.md) | A failed `--in-place` publish made another version unreadable |
 | [failed_publish_takes_its_name](bugs/failed_publish_takes_its_name.md) | A failed publish left its name both taken and unknown |
 | [failing_group_hoards_idle_gpus](bugs/failing_group_hoards_idle_gpus.md) | A group that never started kept idle GPUs from a higher priority |
@@ -341,7 +395,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [fewer_replicas_close_the_catalog_at_the_next_update](bugs/fewer_replicas_close_the_catalog_at_the_next_update.md) | The chart took fewer controllers, and the next update closed the catalog |
 | [files_are_emptied_under_a_wrapped_server](bugs/files_are_emptied_under_a_wrapped_server.md) | A keeper emptied the weights of a server whose wrapper had private mounts |
 | [finished_hub_download_is_refused](bugs/finished_hub_download_is_refused.md) | A small model from a repository of several sizes was refused as unfinished |
+| [first_container_reads_rot_from_its_init](bugs/first_container_reads_rot_from_its_init.md) | A Pod's first container started on rot that came while its init container ran |
 | [first_enrolment_as_root](bugs/first_enrolment_as_root.md) | A first run as root left an agent that its unit could not start |
+| [first_quota_takes_replicas_from_a_roll](bugs/first_quota_takes_replicas_from_a_roll.md) | A first quota took away the replicas that a roll had just stopped |
 | [flood_expires_keys](bugs/flood_expires_keys.md) | A flood made keys expire within their day |
 | [flood_poses_as_many_programs](bugs/flood_poses_as_many_programs.md) | A flood with a new `User-Agent` for each call crowded out other programs |
 | [folder_name_that_is_not_text_kills_the_agent](bugs/folder_name_that_is_not_text_kills_the_agent.md) | A folder whose name is not UTF-8 killed the agent |
@@ -365,42 +421,69 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [forked_client_gets_anothers_reply](bugs/forked_client_gets_anothers_reply.md) | Forked workers read each other's replies |
 | [forked_client_hangs_over_https](bugs/forked_client_hangs_over_https.md) | A worker that was forked just after a call hung over HTTPS |
 | [former_guest_revokes_the_fleets_token](bugs/former_guest_revokes_the_fleets_token.md) | A guest that became a trusted site revoked the fleet's token |
+| [forwarded_start_passes_the_quota_in_a_guest](bugs/forwarded_start_passes_the_quota_in_a_guest.md) | A team passed its quota by naming a guest with `--site` |
 | [founder_counts_its_damaged_copy](bugs/founder_counts_its_damaged_copy.md) | A founder replaced the count of keys before it had checked its copy |
 | [founder_outgrows_its_memory_request](bugs/founder_outgrows_its_memory_request.md) | A controller that founded a large catalog used more memory than the chart requested |
 | [founding_after_a_flood_takes_minutes](bugs/founding_after_a_flood_takes_minutes.md) | After a flood, founding the catalog anew took minutes |
 | [fraction_is_rounded_to_zero](bugs/fraction_is_rounded_to_zero.md) | `--replicas 0.5` stopped every replica |
 | [frozen_folder_keeps_deleted_files](bugs/frozen_folder_keeps_deleted_files.md) | A frozen folder kept the blocks of deleted files |
+| [full_cache_disk_ends_a_reloading_server](bugs/full_cache_disk_ends_a_reloading_server.md) | A full disk under the caches made a reload stop the server |
 | [full_disk_counts_as_empty](bugs/full_disk_counts_as_empty.md) | A full disk was taken for an empty one |
 | [gaps_in_folders_of_parts_and_links](bugs/gaps_in_folders_of_parts_and_links.md) | Parts in rsync's own folder, and deletions through a link, were overlooked |
 | [gate_deaf_after_api_server_power_cut](bugs/gate_deaf_after_api_server_power_cut.md) | The gate controllers were deaf for ten minutes after a power cut at the API server |
 | [gate_token_rules_other_sites](bugs/gate_token_rules_other_sites.md) | One site's gate token could change another site's Kubernetes settings |
 | [gate_write_lands_late](bugs/gate_write_lands_late.md) | A write that the gate controller had given up could undo a later one |
 | [gateway_404_flags_files_in_place](bugs/gateway_404_flags_files_in_place.md) | A gateway's 404 made an object in place count as lost |
+| [gateways_404_is_called_a_loss](bugs/gateways_404_is_called_a_loss.md) | A gateway's own 404 was called a loss |
 | [given_up_forget_lands_late](bugs/given_up_forget_lands_late.md) | A forget that had timed out still landed, and a slow clock refused another |
+| [given_up_start_undoes_a_stop](bugs/given_up_start_undoes_a_stop.md) | A start that was given up undid a later stop |
 | [given_up_stop_lands_late](bugs/given_up_stop_lands_late.md) | A stop that was given up still stopped its server |
 | [gpu_renamed_is_given_twice](bugs/gpu_renamed_is_given_twice.md) | One GPU went to two servers under two names |
+| [group_is_failed_while_a_member_may_run](bugs/group_is_failed_while_a_member_may_run.md) | A group was `failed` while a member could still answer |
+| [group_preempts_two_groups_where_one_would_do](bugs/group_preempts_two_groups_where_one_would_do.md) | A group preempted two groups where one would do |
+| [groups_stack_on_the_same_machines](bugs/groups_stack_on_the_same_machines.md) | All groups of a deployment went to the same machines |
+| [guest_hangs_on_an_unreachable_peer](bugs/guest_hangs_on_an_unreachable_peer.md) | In a guest, a holder that peers could not reach stalled their fetches |
+| [guest_hangs_on_one_closed_gateway](bugs/guest_hangs_on_one_closed_gateway.md) | One closed gateway stalled a guest's fetch |
+| [guest_is_never_told_of_a_lost_file](bugs/guest_is_never_told_of_a_lost_file.md) | A guest's start waited five minutes for a file that the origin had lost |
+| [guest_is_not_fed_by_a_site_with_no_gateway](bugs/guest_is_not_fed_by_a_site_with_no_gateway.md) | A guest could not get a version that only a site with no gateway still had |
 | [guest_restore_lets_retain_purge](bugs/guest_restore_lets_retain_purge.md) | After a guest's restore, `retain` purged what its servers used |
 | [guest_restore_readmits_a_forgotten_machine](bugs/guest_restore_readmits_a_forgotten_machine.md) | A guest's restore let a forgotten machine in again |
+| [guest_restore_revives_a_revoked_token](bugs/guest_restore_revives_a_revoked_token.md) | A guest's restore revived a revoked token |
+| [guest_restore_undoes_its_join](bugs/guest_restore_undoes_its_join.md) | A restored guest lost its fleet |
+| [guest_starts_a_retired_version](bugs/guest_starts_a_retired_version.md) | A guest that was cut off started a version after `retire` was acknowledged |
+| [guest_that_was_off_never_finds_a_new_controller](bugs/guest_that_was_off_never_finds_a_new_controller.md) | A site that only dials out was cut off for good |
 | [guest_upgraded_first_cannot_forget](bugs/guest_upgraded_first_cannot_forget.md) | A guest that was upgraded first failed every `forget` |
+| [guests_verify_trusts_an_old_read](bugs/guests_verify_trusts_an_old_read.md) | A guest's `verify` called an altered version sound |
 | [halt_goes_back_two_releases](bugs/halt_goes_back_two_releases.md) | A halt went back two releases if the deployment was short of its count |
 | [halt_keeps_a_passing_reason](bugs/halt_keeps_a_passing_reason.md) | A leader of 0.5.0 could make a halt's passing trouble permanent |
 | [halted_canary_goes_to_all_replicas](bugs/halted_canary_goes_to_all_replicas.md) | A halted canary got every replica once its retired good release had stopped |
+| [halted_group_keeps_a_part_of_its_room](bugs/halted_group_keeps_a_part_of_its_room.md) | A halted deployment of groups kept idle GPUs for good |
 | [hard_link_fails_a_publish](bugs/hard_link_fails_a_publish.md) | A new hard link failed a publish as a change |
 | [healed_group_is_killed_with_no_drain](bugs/healed_group_is_killed_with_no_drain.md) | A group that was cut off whole was killed as the cut healed |
 | [hedging_test_raced_the_clock](bugs/hedging_test_raced_the_clock.md) | A test of repeated requests failed now and then |
+| [heirs_restore_takes_the_old_clusters_purge](bugs/heirs_restore_takes_the_old_clusters_purge.md) | An heir's restore took on what the old cluster did after its return |
 | [held_back_machine_robs_a_roll](bugs/held_back_machine_robs_a_roll.md) | The room that a roll freed went to another deployment |
 | [hidden_file_shows_once_replaced](bugs/hidden_file_shows_once_replaced.md) | A hidden file showed once it was replaced |
 | [hiding_breaks_renames_beside_it](bugs/hiding_breaks_renames_beside_it.md) | Hiding a folder broke renames beside it |
+| [higher_count_cuts_a_drain_after_a_healed_cut](bugs/higher_count_cuts_a_drain_after_a_healed_cut.md) | A higher count cut a drain short after a healed cut |
+| [higher_priority_is_preempted_first](bugs/higher_priority_is_preempted_first.md) | A higher priority was preempted while lower ones would have done |
+| [holder_in_write_back_feeds_nobody](bugs/holder_in_write_back_feeds_nobody.md) | A copy in write-back fed nobody |
 | [holder_vouches_on_an_old_read](bugs/holder_vouches_on_an_old_read.md) | A holder vouched on a read that was hours old |
+| [hook_output_ends_a_server](bugs/hook_output_ends_a_server.md) | A successful hook's output got its server stopped |
+| [hooks_child_fills_memory_with_its_output](bugs/hooks_child_fills_memory_with_its_output.md) | The output of a hook's background process piled up in memory |
 | [hub_small_files_are_unchecked](bugs/hub_small_files_are_unchecked.md) | A gateway's page was saved as `config.json`, and a folder marker emptied a file |
 | [hubs_tokenizer_refuses_own_weights](bugs/hubs_tokenizer_refuses_own_weights.md) | A checkpoint that took its tokenizer from the hub was refused |
 | [huge_number_in_a_pod_crashes_the_scheduler](bugs/huge_number_in_a_pod_crashes_the_scheduler.md) | A number beyond 64 bits made the scheduler fail on one leader after another |
 | [hung_disk_keeps_catalog_closed](bugs/hung_disk_keeps_catalog_closed.md) | A hung disk kept the catalog closed, and nothing named it |
+| [hung_disk_spares_a_server_its_deadline](bugs/hung_disk_spares_a_server_its_deadline.md) | On a disk that took no writes, a server outlived a drain's deadline |
+| [hung_engine_stays_in_the_endpoints](bugs/hung_engine_stays_in_the_endpoints.md) | A vLLM whose engine hung stayed among the endpoints |
 | [hung_server_offered_when_agent_returns](bugs/hung_server_offered_when_agent_returns.md) | A hung server was offered when its agent returned |
+| [identity_token_login_is_ignored](bugs/identity_token_login_is_ignored.md) | A login saved as an identity token was not used |
 | [import_dir_with_a_relative_stalls_start](bugs/import_dir_with_a_relative_stalls_start.md) | An import hashed a relative's shards N times N times |
 | [in_place_clashes_with_option_aliases](bugs/in_place_clashes_with_option_aliases.md) | `--in-place` failed if the origin's options used an alias |
 | [include_of_one_hidden_file_takes_its_namesakes](bugs/include_of_one_hidden_file_takes_its_namesakes.md) | Including one hidden file by its path published its namesakes |
 | [incomplete_models_pass](bugs/incomplete_models_pass.md) | Three kinds of model that lacked weights were saved |
+| [inf_in_a_hook_keeps_the_agent_down](bugs/inf_in_a_hook_keeps_the_agent_down.md) | A hook with the number `inf` kept the agent from starting again |
 | [interrupted_aoti_package_is_published](bugs/interrupted_aoti_package_is_published.md) | An interrupted package of AOTInductor's was saved as a version |
 | [interrupted_cloudpickle_save_is_published](bugs/interrupted_cloudpickle_save_is_published.md) | An interrupted `torch.save` through cloudpickle was saved as a version |
 | [interrupted_export_is_published](bugs/interrupted_export_is_published.md) | An interrupted `torch.export.save`, `torch.package` or `numpy.savez` was saved as a version |
@@ -410,7 +493,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [interrupted_save_is_published](bugs/interrupted_save_is_published.md) | A checkpoint whose save was interrupted was saved as a version |
 | [joiner_revokes_an_upgraded_fleets_token](bugs/joiner_revokes_an_upgraded_fleets_token.md) | A cluster that joined revoked a token from before the fleet's upgrade |
 | [joiner_revokes_the_fleets_token](bugs/joiner_revokes_the_fleets_token.md) | A cluster that joined revoked the fleet's token of a name that it had once used |
+| [joiners_own_purge_spreads_by_a_rule](bugs/joiners_own_purge_spreads_by_a_rule.md) | A rule purged for the whole fleet what one site had purged for itself |
 | [joiners_rule_purges_older_tags](bugs/joiners_rule_purges_older_tags.md) | A joiner's rule purged the fleet's tags, if their saver had left |
+| [keep_calls_off_a_plain_warm](bugs/keep_calls_off_a_plain_warm.md) | `warm --keep` called off a plain `warm` |
 | [keep_short_beside_cordons_is_silent](bugs/keep_short_beside_cordons_is_silent.md) | `warm --keep` stayed short beside cordons, with no notice |
 | [keepalive_under_seccomp](bugs/keepalive_under_seccomp.md) | The chart's seccomp profile kept a controller from shortening etcd's keepalive |
 | [kept_attachment_loses_its_files](bugs/kept_attachment_loses_its_files.md) | A detached copy that was still in use lost its other files |
@@ -419,10 +504,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [key_gets_410_within_minutes](bugs/key_gets_410_within_minutes.md) | Another client's refused starts made a key expire |
 | [keys_keep_whole_deployments](bugs/keys_keep_whole_deployments.md) | The key of each deployment write kept the whole deployment |
 | [killed_driver_bars_a_pod_after_a_rollback](bugs/killed_driver_bars_a_pod_after_a_rollback.md) | A Pod that a killed driver was holding stays barred after a rollback to 0.5.0 |
+| [killed_prestart_leaves_a_torn_cache](bugs/killed_prestart_leaves_a_torn_cache.md) | A killed prestarted process left a torn cache |
 | [known_clone_takes_idle_machines_name](bugs/known_clone_takes_idle_machines_name.md) | A clone that had been named took over while the original restarted |
 | [kubelet_restart_leaves_pods_unguarded](bugs/kubelet_restart_leaves_pods_unguarded.md) | A kubelet's restart during a burst of mounts left Pods with no check at their containers' starts |
+| [lab_restart_resumes_a_paused_server](bugs/lab_restart_resumes_a_paused_server.md) | The lab resumed a server that its keeper had paused |
 | [large_fleet_call_applies_twice](bugs/large_fleet_call_applies_twice.md) | A large fleet call could apply twice beside 0.5.0 |
 | [large_manifests_break_all_links](bugs/large_manifests_break_all_links.md) | Legal requests made a message of over 64 MiB |
+| [large_rescue_takes_every_receiver](bugs/large_rescue_takes_every_receiver.md) | A large rescue took every receiver, and other last copies missed their deadline |
+| [largest_anywhere_request_can_never_end](bugs/largest_anywhere_request_can_never_end.md) | The largest request that `anywhere` accepts could be neither placed nor stopped |
 | [last_copy_evicted_beside_a_down_holder](bugs/last_copy_evicted_beside_a_down_holder.md) | The real last copy was evicted unasked |
 | [last_copy_evicted_during_its_repair](bugs/last_copy_evicted_during_its_repair.md) | A last copy lost its protection once it was no longer listed |
 | [last_copy_goes_for_a_deleted_one](bugs/last_copy_goes_for_a_deleted_one.md) | The only copy went for a custodian whose copy was gone |
@@ -443,18 +532,25 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [leaders_rot_crashes_every_learner](bugs/leaders_rot_crashes_every_learner.md) | A leader's file that no learner could open kept a controller out |
 | [leaving_controller_never_votes_again](bugs/leaving_controller_never_votes_again.md) | A controller that restarted while it was being replaced never voted again |
 | [leftover_part_refuses_a_copied_download](bugs/leftover_part_refuses_a_copied_download.md) | A finished download was refused in a bucket, and the part at fault was not named |
+| [leftover_worker_delays_a_relaunch](bugs/leftover_worker_delays_a_relaunch.md) | A worker that ignored SIGTERM held up a relaunch |
 | [library_half_loaded](bugs/library_half_loaded.md) | Two threads' first use of a bucket could fail |
 | [link_into_the_models_folder_saves_old_weights](bugs/link_into_the_models_folder_saves_old_weights.md) | An image's earlier weights were saved if a layer replaced them through a link |
 | [links_to_a_shared_file_starve_its_check](bugs/links_to_a_shared_file_starve_its_check.md) | Arriving versions voided a start's read |
+| [lists_deny_a_version_of_another_site](bugs/lists_deny_a_version_of_another_site.md) | Lists said that there is no such version, of one that another site had saved |
+| [lists_hide_why_they_are_empty](bugs/lists_hide_why_they_are_empty.md) | Some lists hid why they were empty |
 | [live_deployment_lies_under_a_tombstone](bugs/live_deployment_lies_under_a_tombstone.md) | A live deployment kept its deleted namesake's id, and a later restore stopped its servers |
 | [loading_old_replica_blocks_its_fix](bugs/loading_old_replica_blocks_its_fix.md) | An old replica that hung while loading kept out the release that should mend it |
 | [lone_replica_not_replaced_in_a_roll](bugs/lone_replica_not_replaced_in_a_roll.md) | A replica that was lost in a roll was not replaced |
 | [long_pickle_slows_a_publish](bugs/long_pickle_slows_a_publish.md) | A checkpoint with a long pickle took 19 s to publish |
 | [long_trial_holds_up_a_higher_count](bugs/long_trial_holds_up_a_higher_count.md) | A long trial held up a higher count |
+| [loser_is_stopped_beside_an_empty_machine](bugs/loser_is_stopped_beside_an_empty_machine.md) | A loser was stopped although a machine had long been empty |
 | [loss_known_in_another_site_keeps_nothing](bugs/loss_known_in_another_site_keeps_nothing.md) | A loss that one site had found protected no copy in another |
 | [lost_controller_disks_cannot_be_started](bugs/lost_controller_disks_cannot_be_started.md) | The manual's recovery from lost disks did not fit its own layout |
+| [lost_pipeline_stage_is_saved](bugs/lost_pipeline_stage_is_saved.md) | A pipeline's sharded state was neither checked nor divided |
 | [lost_publishers_pass_cannot_be_revoked](bugs/lost_publishers_pass_cannot_be_revoked.md) | The pass of a token that a restore had lost could not be revoked |
 | [lost_revocation_of_a_reused_name](bugs/lost_revocation_of_a_reused_name.md) | A lost revocation was not repeated once the name had its next key |
+| [lower_count_stops_the_last_replica_with_an_adapter](bugs/lower_count_stops_the_last_replica_with_an_adapter.md) | After a refused change, a lower count stopped the last replica with the adapter |
+| [lower_priority_passes_a_waiting_group](bugs/lower_priority_passes_a_waiting_group.md) | A lower priority took the machines that a waiting group needed |
 | [machine_enrolled_since_backup_cannot_be_revoked](bugs/machine_enrolled_since_backup_cannot_be_revoked.md) | After a restore, a machine that had enrolled since the backup could not be revoked |
 | [machine_that_was_off_never_finds_moved_controllers](bugs/machine_that_was_off_never_finds_moved_controllers.md) | A machine that was off while every controller moved never found them |
 | [machines_silent_after_restore](bugs/machines_silent_after_restore.md) | After a restore one controller called well machines silent |
@@ -465,17 +561,23 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [many_rules_unseat_every_leader](bugs/many_rules_unseat_every_leader.md) | Many rules of `retain` kept the lead moving |
 | [many_small_victims_are_never_all_confirmed](bugs/many_small_victims_are_never_all_confirmed.md) | A start that needed many small victims waited for ever |
 | [max_unavailable_empties_one_machine](bugs/max_unavailable_empties_one_machine.md) | A roll that may dip still emptied one machine first |
+| [member_is_loaded_before_it_has_started_up](bugs/member_is_loaded_before_it_has_started_up.md) | `on_load` ran on a prestarted member before it had started up |
 | [member_loses_its_copy_during_the_hook](bugs/member_loses_its_copy_during_the_hook.md) | A member that does not listen lost its copy while rank 0 was in its hook |
 | [mended_origin_refuses_a_takeover](bugs/mended_origin_refuses_a_takeover.md) | A takeover was refused after the origin's lost disk had been mended |
 | [mistyped_with_is_ignored](bugs/mistyped_with_is_ignored.md) | A mistyped `--with` name rolled a deployment and changed nothing |
 | [modelcar_layers_saved_as_tar](bugs/modelcar_layers_saved_as_tar.md) | Images were not read as a container runtime reads them |
 | [moved_directory_leaves_servers_behind](bugs/moved_directory_leaves_servers_behind.md) | An agent whose directory was moved disowned its servers |
+| [moved_site_brings_its_former_fleets_purges](bugs/moved_site_brings_its_former_fleets_purges.md) | A site that moved to another fleet brought its former fleet's purges along |
+| [moved_site_purges_its_former_fleets_files](bugs/moved_site_purges_its_former_fleets_files.md) | A site that had moved to another fleet deleted its former fleet's files |
+| [moved_start_is_listed_as_refused](bugs/moved_start_is_listed_as_refused.md) | A running start of `anywhere` was listed as refused too |
 | [name_gets_two_contents](bugs/name_gets_two_contents.md) | A saved name got other bytes after the origin was restored |
 | [name_server_down_without_namespaces](bugs/name_server_down_without_namespaces.md) | Without namespaces, a dead name server kept the catalog closed |
 | [named_output_turns_read_only](bugs/named_output_turns_read_only.md) | A runtime started only once, since its output turned read-only |
+| [named_token_cannot_publish_to_an_old_origin](bugs/named_token_cannot_publish_to_an_old_origin.md) | An old origin's refusal called a sound token invalid |
 | [nameless_guest_takes_an_admitted_name](bugs/nameless_guest_takes_an_admitted_name.md) | A nameless guest took a name that a version admits |
 | [namesake_cuts_a_deleted_deployments_drain](bugs/namesake_cuts_a_deleted_deployments_drain.md) | A namesake cut a deleted deployment's drain short |
 | [neighbours_end_gives_away_kept_room](bugs/neighbours_end_gives_away_kept_room.md) | A roll gives up its kept room when another server on that machine ends |
+| [neighbours_purge_deletes_a_repaired_version](bugs/neighbours_purge_deletes_a_repaired_version.md) | A neighbour's purge deleted a file of a repaired version |
 | [new_checks_refuse_sound_models](bugs/new_checks_refuse_sound_models.md) | New checks refused sound models, and one crashed |
 | [new_cluster_calls_a_saved_version_retired](bugs/new_cluster_calls_a_saved_version_retired.md) | Before its restore, a new cluster called a serving version retired |
 | [new_cluster_calls_running_starts_ended](bugs/new_cluster_calls_running_starts_ended.md) | In a new cluster, running starts were said to have ended |
@@ -493,9 +595,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [new_exceptions_pass_incomplete_models](bugs/new_exceptions_pass_incomplete_models.md) | New exceptions let models through that lacked weights |
 | [new_leader_fails_a_moving_start](bugs/new_leader_fails_a_moving_start.md) | A new leader failed a start that was making progress |
 | [new_leader_stops_a_loading_replacement](bugs/new_leader_stops_a_loading_replacement.md) | A new leader stopped the loading replacement of a silent replica |
+| [new_memory_dir_stops_sound_replicas](bugs/new_memory_dir_stops_sound_replicas.md) | A new `memory_dir` stopped sound replicas, and their memory was never freed |
 | [new_pod_reads_older_rot](bugs/new_pod_reads_older_rot.md) | A new Pod read older rot in any copy over 256 MiB |
+| [new_runtime_drops_the_other_params](bugs/new_runtime_drops_the_other_params.md) | A new runtime with one param removed the others |
 | [new_store_path_locks_nodes_out](bugs/new_store_path_locks_nodes_out.md) | A node was locked out after a new store path, a reinstall or the loss of its key |
 | [new_teams_version_is_open_after_a_cut](bugs/new_teams_version_is_open_after_a_cut.md) | A team reached the version of a team that was made during a cut |
+| [new_version_changes_the_gpus_that_were_set](bugs/new_version_changes_the_gpus_that_were_set.md) | A new version changed the `--gpus` that had been given |
 | [new_version_is_saved_on_a_rotten_file](bugs/new_version_is_saved_on_a_rotten_file.md) | A new version was saved on a file that had already rotted at the origin |
 | [node_cannot_enrol_again](bugs/node_cannot_enrol_again.md) | A node with an emptied configuration, or an expired certificate and a revoked key, never came back |
 | [node_has_anothers_pod_evicted](bugs/node_has_anothers_pod_evicted.md) | One node could have a Pod on another node evicted |
@@ -503,8 +608,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [notes_beside_a_prefix_slow_a_publish](bugs/notes_beside_a_prefix_slow_a_publish.md) | Another download's notes slowed a publish from a bucket |
 | [object_put_back_stays_unseen](bugs/object_put_back_stays_unseen.md) | A file that was put back stayed lost until a restart |
 | [odd_budget_stops_every_gate](bugs/odd_budget_stops_every_gate.md) | One odd disruption budget crashed the gate controllers, and one odd character made them list all Pods |
+| [old_agent_drops_a_starts_team](bugs/old_agent_drops_a_starts_team.md) | A team's start had no team after an upgrade and a restore |
 | [old_agent_keeps_a_new_nodes_name](bugs/old_agent_keeps_a_new_nodes_name.md) | A new Node of an old name never enrolled while the old agent answered |
+| [old_and_empty_disk_overwrite_a_sound_one](bugs/old_and_empty_disk_overwrite_a_sound_one.md) | An old disk and an empty one overwrote a sound catalog |
+| [old_client_cannot_back_up](bugs/old_client_cannot_back_up.md) | The last release's client could not take a backup |
 | [old_commits_weights_are_saved](bugs/old_commits_weights_are_saved.md) | A folder was saved with the weights of an earlier commit |
+| [old_drains_block_a_lost_replicas_replacement](bugs/old_drains_block_a_lost_replicas_replacement.md) | Old drains kept a lost replica from being replaced |
 | [old_leader_lifts_a_shown_halt](bugs/old_leader_lifts_a_shown_halt.md) | During an upgrade, a leader of 0.5.0 lifted a halt that was on trial |
 | [old_release_cannot_finish_a_staged_commit](bugs/old_release_cannot_finish_a_staged_commit.md) | Beside 0.3.0, nobody leads if the only upgraded controller dies inside a large commit |
 | [old_secret_is_read_as_its_mount_is_detached](bugs/old_secret_is_read_as_its_mount_is_detached.md) | A server read the old secret as its mount was taken away |
@@ -520,6 +629,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [one_old_disk_overwrites_a_grown_cluster](bugs/one_old_disk_overwrites_a_grown_cluster.md) | One controller's old disk overwrote the majority's catalog |
 | [one_outage_fails_a_start_whose_proof_advances](bugs/one_outage_fails_a_start_whose_proof_advances.md) | One short outage failed a start whose proof was advancing |
 | [one_pod_request_wedges_the_leader](bugs/one_pod_request_wedges_the_leader.md) | A commit that could never succeed was retried for ever |
+| [one_record_stops_every_leader](bugs/one_record_stops_every_leader.md) | A record on which the scheduler fails stopped each leader in turn |
 | [one_rotten_disk_spreads](bugs/one_rotten_disk_spreads.md) | One flipped bit was copied to every controller |
 | [one_slow_agent_stops_all_starts](bugs/one_slow_agent_stops_all_starts.md) | One machine that did not report held up every start |
 | [open_catalog_advises_accept_loss](bugs/open_catalog_advises_accept_loss.md) | `status` advised `accept-loss` while the catalog was open |
@@ -530,6 +640,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [origin_rot_then_last_copy_evicted](bugs/origin_rot_then_last_copy_evicted.md) | Rot at the origin cost the last good copy |
 | [origin_serves_what_it_cannot_open](bugs/origin_serves_what_it_cannot_open.md) | The own origin confirmed an object that it could no longer open |
 | [other_scheme_misses_the_origins_options](bugs/other_scheme_misses_the_origins_options.md) | A source in the origin's bucket got none of its options under another scheme |
+| [other_site_calls_a_mended_version_lost](bugs/other_site_calls_a_mended_version_lost.md) | A site called a version lost after another had mended it |
 | [other_site_gives_a_served_name_other_bytes](bugs/other_site_gives_a_served_name_other_bytes.md) | Another site saved other bytes under a name that was being served |
 | [outage_counts_towards_a_circle](bugs/outage_counts_towards_a_circle.md) | The controllers' absence counted as time that a budget and a repair had waited for each other |
 | [outgoing_connection_takes_servers_port](bugs/outgoing_connection_takes_servers_port.md) | An outgoing connection took a server's port |
@@ -537,50 +648,79 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [paddle_checkpoint_is_refused](bugs/paddle_checkpoint_is_refused.md) | A sound PaddlePaddle checkpoint was refused |
 | [param_runs_as_code_behind_a_shell_wrapper](bugs/param_runs_as_code_behind_a_shell_wrapper.md) | A param ran as code behind a shell wrapper |
 | [param_runs_as_code_in_a_script](bugs/param_runs_as_code_in_a_script.md) | A param ran as code |
+| [parts_that_fit_are_called_too_large](bugs/parts_that_fit_are_called_too_large.md) | A group whose parts fit was refused with `model_too_large` |
 | [passing_404_is_remembered_as_damage](bugs/passing_404_is_remembered_as_damage.md) | A passing 404 was remembered as wrong bytes |
 | [pause_fails_fetch_as_too_slow](bugs/pause_fails_fetch_as_too_slow.md) | A machine's own pause failed its fetch |
 | [paused_agent_dies_of_late_news](bugs/paused_agent_dies_of_late_news.md) | An agent that was paused while it confirmed an eviction crashed |
 | [paused_agent_evicts_on_an_old_word](bugs/paused_agent_evicts_on_an_old_word.md) | A paused agent evicted on an old word |
+| [paused_keeper_holds_a_stop_for_ever](bugs/paused_keeper_holds_a_stop_for_ever.md) | A paused keeper held up a stop for ever |
+| [paused_server_without_a_path_stays_listed](bugs/paused_server_without_a_path_stays_listed.md) | A hung server stayed listed unless its runtime had `ready.http` |
+| [pickled_adapters_embeddings_are_ignored](bugs/pickled_adapters_embeddings_are_ignored.md) | A `.bin` adapter was attached without its retrained embeddings |
 | [pieces_are_not_added_up](bugs/pieces_are_not_added_up.md) | Sets of files that no loader could use were saved |
 | [pin_is_dropped_under_an_outside_server](bugs/pin_is_dropped_under_an_outside_server.md) | A `pin` start lost its files when the agent was killed with its other processes |
 | [pip_upgrade_fails_starts](bugs/pip_upgrade_fails_starts.md) | Starts failed between `pip install` and an old agent's restart |
 | [placed_start_has_no_reason](bugs/placed_start_has_no_reason.md) | A placed start showed no reason for over 10 s |
 | [plain_warm_still_drops_a_larger_keep](bugs/plain_warm_still_drops_a_larger_keep.md) | A plain `warm` during a recovery still dropped a larger `keep` |
+| [power_cut_is_blamed_on_an_earlier_run](bugs/power_cut_is_blamed_on_an_earlier_run.md) | A power cut was reported as an earlier run's crash |
+| [preempted_pin_loses_its_files](bugs/preempted_pin_loses_its_files.md) | A preempted `pin` start lost its GPU and its files under its server |
+| [preempted_replica_is_not_replaced_while_it_drains](bugs/preempted_replica_is_not_replaced_while_it_drains.md) | A preempted replica was not replaced while it drained |
+| [priority_on_old_agents_ends_replacement](bugs/priority_on_old_agents_ends_replacement.md) | A priority that old agents could not carry ended replacement |
 | [private_folder_in_a_copy_stops_all_starts](bugs/private_folder_in_a_copy_stops_all_starts.md) | A private folder inside one copy stopped every start on the machine |
+| [program_in_memory_cannot_run](bugs/program_in_memory_cannot_run.md) | A version in memory could not run its programs |
 | [publish_among_many_deployments_stops_all_writes](bugs/publish_among_many_deployments_stops_all_writes.md) | With many deployments, one publish stopped all writes |
 | [publish_gives_up_before_45_s](bugs/publish_gives_up_before_45_s.md) | A publish gave up on the origin before the promised 45 s |
 | [publisher_deletes_another_teams_files](bugs/publisher_deletes_another_teams_files.md) | A publisher's pass could delete the bytes of saved versions |
 | [publisher_fails_another_teams_start](bugs/publisher_fails_another_teams_start.md) | A publisher could shadow another team's file with wrong bytes |
+| [publishers_hint_misleads_a_later_publish](bugs/publishers_hint_misleads_a_later_publish.md) | A publisher's hint could give another's publish the wrong file |
+| [publishers_link_fails_a_version_in_place](bugs/publishers_link_fails_a_version_in_place.md) | A publisher's link failed the start of another team's version |
 | [publishers_odd_object_blocks_another_teams_version](bugs/publishers_odd_object_blocks_another_teams_version.md) | An oddly named upload left another team's version unable to start |
 | [publishers_odd_object_breaks_every_purge](bugs/publishers_odd_object_breaks_every_purge.md) | An oddly named upload made every purge fail |
 | [purge_after_a_restore_deletes_a_serving_version](bugs/purge_after_a_restore_deletes_a_serving_version.md) | After a restore, `purge` deleted a version that an unheard machine served |
 | [purge_after_a_restore_takes_a_serving_version](bugs/purge_after_a_restore_takes_a_serving_version.md) | After a restore, a purge took a version that was serving |
 | [purge_believes_an_empty_listing](bugs/purge_believes_an_empty_listing.md) | A gateway's page let `purge` delete other versions' data |
+| [purge_cannot_free_a_full_origin](bugs/purge_cannot_free_a_full_origin.md) | `purge` could not free a full origin |
+| [purge_deletes_a_claimed_version_with_no_hold](bugs/purge_deletes_a_claimed_version_with_no_hold.md) | A purge deleted the files of another cluster's version that had no hold |
 | [purge_with_wrong_clock_deletes_new_version](bugs/purge_with_wrong_clock_deletes_new_version.md) | A controller's wrong clock purged a file that had just been saved |
+| [purged_bases_stay_on_disk](bugs/purged_bases_stay_on_disk.md) | Purged versions stayed on the disks beside a version in memory |
 | [purged_copy_blocks_a_start_in_an_outage](bugs/purged_copy_blocks_a_start_in_an_outage.md) | A purged version's copy blocked a start after a restart in an outage |
+| [purged_copy_stays_above_the_cap](bugs/purged_copy_stays_above_the_cap.md) | With no controller, a purged copy kept a machine above its cap |
 | [purged_copy_stays_without_a_controller](bugs/purged_copy_stays_without_a_controller.md) | Without an upgraded controller, a purged version's copy was called the last of a lost one |
+| [purged_delta_stays_after_a_crash](bugs/purged_delta_stays_after_a_crash.md) | A purged version's unfinished delta stayed after a crash |
+| [put_leaves_the_canary](bugs/put_leaves_the_canary.md) | A `PUT` with `"canary": null` left the canary |
+| [queued_replica_is_stopped_unasked](bugs/queued_replica_is_stopped_unasked.md) | A queued replica was `stopped` with no request and no reason |
 | [queued_start_ignores_new_spec](bugs/queued_start_ignores_new_spec.md) | A queued start was placed on a machine that no longer suited it |
+| [quick_releases_reach_nobody](bugs/quick_releases_reach_nobody.md) | Reloads that came faster than a drain reached no replica |
 | [quorum_note_outlasts_its_member](bugs/quorum_note_outlasts_its_member.md) | A note of the quorum could be written after its member had stopped |
 | [ramp_reads_the_origin_again](bugs/ramp_reads_the_origin_again.md) | A ramp of Pods took more than one copy from the origin |
 | [read_of_the_disk_clears_a_peers_complaint](bugs/read_of_the_disk_clears_a_peers_complaint.md) | A scrub or `verify` cleared a peer's complaint |
 | [read_only_folder_defeats_cache_cap](bugs/read_only_folder_defeats_cache_cap.md) | Without root, a folder's mode defeated the cache cap or the survey |
 | [reboot_deletes_pods_on_a_version_in_memory](bugs/reboot_deletes_pods_on_a_version_in_memory.md) | A reboot got Pods on a version in memory deleted as damaged |
 | [reboot_with_a_new_address_is_refused](bugs/reboot_with_a_new_address_is_refused.md) | A machine that rebooted with a new address, store or order of cards was refused |
+| [recalled_detach_never_unloads](bugs/recalled_detach_never_unloads.md) | A detach that came to light after a restore unloaded nothing |
 | [referee_lets_any_damaged_server_be_stopped](bugs/referee_lets_any_damaged_server_be_stopped.md) | The simulation's referee let an agent stop any server on wrong bytes |
 | [refusal_hides_a_rolls_claim](bugs/refusal_hides_a_rolls_claim.md) | A refusal said that no GPU was free, while a roll kept one |
 | [refused_adapter_stops_the_server](bugs/refused_adapter_stops_the_server.md) | An adapter that vLLM refused got the healthy server stopped |
 | [refused_forget_lands_late](bugs/refused_forget_lands_late.md) | A refused `forget` forgot the machine a moment later |
 | [refused_restore_marks_the_cluster_lost](bugs/refused_restore_marks_the_cluster_lost.md) | A refused restore told the origin that the backup's cluster was lost |
 | [refused_retire_lands_late](bugs/refused_retire_lands_late.md) | A refused `retire` retired the version later |
+| [refused_stop_takes_effect](bugs/refused_stop_takes_effect.md) | A refused stop still stopped a lost replica's server |
 | [rejoined_site_retires_for_others](bugs/rejoined_site_retires_for_others.md) | What a removed site retired for itself was retired elsewhere once it had joined again |
 | [rejoined_site_spreads_its_purge](bugs/rejoined_site_spreads_its_purge.md) | A site that joined again made another import live versions as purged |
 | [rejoining_after_a_flood_is_slow](bugs/rejoining_after_a_flood_is_slow.md) | After many refused starts, a controller took most of a minute to rejoin |
+| [relaunch_waits_for_a_whole_read](bugs/relaunch_waits_for_a_whole_read.md) | A direct reader's relaunch waits for a whole read of its copy |
 | [relaunched_prestart_answers_without_weights](bugs/relaunched_prestart_answers_without_weights.md) | A relaunched prestarted replica answered with no weights |
 | [released_keep_fails_a_start](bugs/released_keep_fails_a_start.md) | A start failed for a kept copy that had just been released |
 | [reload_fails_where_the_store_is_in_view](bugs/reload_fails_where_the_store_is_in_view.md) | A reload stopped an early server whose store lay in an exposed folder |
+| [reload_keeps_an_adapter_that_no_longer_fits](bugs/reload_keeps_an_adapter_that_no_longer_fits.md) | A reloaded vLLM stayed listed with an adapter that it would refuse |
 | [reload_keeps_the_old_dense_layer](bugs/reload_keeps_the_old_dense_layer.md) | A reloaded embedder kept its old Dense layer |
 | [reload_of_experts_answers_wrongly](bugs/reload_of_experts_answers_wrongly.md) | A reloaded mixture of experts answered with scrambled weights |
+| [reload_passes_on_a_rolled_back_cache](bugs/reload_passes_on_a_rolled_back_cache.md) | After reloads, a new server inherited a rolled-back release's entries |
+| [reload_wait_never_ends_on_a_lost_file](bugs/reload_wait_never_ends_on_a_lost_file.md) | `scale --reload --wait` never ended if the origin had lost a file |
+| [removed_founder_purges_the_fleets_files](bugs/removed_founder_purges_the_fleets_files.md) | A removed founder deleted what it had saved before it had a name |
+| [removed_site_forgets_listed_versions](bugs/removed_site_forgets_listed_versions.md) | A removed site called a version unknown that it had just listed |
 | [removed_site_keeps_the_admin_token](bugs/removed_site_keeps_the_admin_token.md) | A removed site's own token was still admin of the site that removed it |
+| [removed_sites_revocation_stops_the_fleets_publisher](bugs/removed_sites_revocation_stops_the_fleets_publisher.md) | A removed site's revocation stopped the fleet's publishers |
+| [renamed_founder_retires_for_all](bugs/renamed_founder_retires_for_all.md) | A founder that had returned under another name spread its own retirements |
 | [renamed_joiner_loses_its_tags](bugs/renamed_joiner_loses_its_tags.md) | A cluster that joined under a new name lost its tags to the fleet's rule |
 | [renamed_joiners_rule_purges_the_fleet](bugs/renamed_joiners_rule_purges_the_fleet.md) | The rule of a cluster that joined under a new name purged the fleet's tags |
 | [repair_believes_the_page_cache](bugs/repair_believes_the_page_cache.md) | A repair mended nothing while another program mapped the file |
@@ -598,35 +738,45 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [replaced_folder_stays_open](bugs/replaced_folder_stays_open.md) | A server could read a replaced credentials folder for good |
 | [replaced_store_stays_open](bugs/replaced_store_stays_open.md) | After the store was replaced, a server could change other pinned copies |
 | [replacement_forgets_settings](bugs/replacement_forgets_settings.md) | A new controller got the settings of `init` |
+| [republished_version_is_lost_by_a_restore](bugs/republished_version_is_lost_by_a_restore.md) | A restore lost versions that had been published again |
 | [rescue_waits_behind_a_plain_warm](bugs/rescue_waits_behind_a_plain_warm.md) | A rescue waited behind a plain `warm`, and missed a deadline |
+| [reservation_stays_on_the_wrong_machine](bugs/reservation_stays_on_the_wrong_machine.md) | A wide replica was passed on the machine that emptied |
 | [resident_copy_on_rotten_disk](bugs/resident_copy_on_rotten_disk.md) | Rot beneath sound pages reached a server |
 | [restart_during_a_stop_falsifies_the_reason](bugs/restart_during_a_stop_falsifies_the_reason.md) | A restart during a stop falsified the reason |
 | [restart_keeps_a_pod_whose_files_are_gone](bugs/restart_keeps_a_pod_whose_files_are_gone.md) | After an agent's restart, a budget kept a Pod whose files had been deleted |
+| [restarted_agent_keeps_a_cancelled_deadline](bugs/restarted_agent_keeps_a_cancelled_deadline.md) | A restarted agent stopped its servers for a drain that was called off |
 | [restarted_container_reads_older_rot](bugs/restarted_container_reads_older_rot.md) | A restarted container read rot that was older than its restart |
 | [restarted_peer_serves_a_forgotten_machine](bugs/restarted_peer_serves_a_forgotten_machine.md) | A restarted agent served a forgotten machine |
+| [restore_after_an_upgrade_sets_an_adapter_back](bugs/restore_after_an_upgrade_sets_an_adapter_back.md) | After the upgrade, a restore set an adapter back |
 | [restore_at_a_full_controller_closes_the_catalog](bugs/restore_at_a_full_controller_closes_the_catalog.md) | A restore at a controller with a full disk closed the catalog for a minute |
 | [restore_beside_full_controllers_closes_the_catalog](bugs/restore_beside_full_controllers_closes_the_catalog.md) | A restore closed an open catalog when the other controllers had no room |
 | [restore_calls_a_serving_deployment_unknown](bugs/restore_calls_a_serving_deployment_unknown.md) | After a restore, a newer deployment's `endpoints` gave 404, and then half its replicas |
 | [restore_clears_origin_changed](bugs/restore_clears_origin_changed.md) | After a restore, a version that was known to be damaged showed as saved |
 | [restore_deletes_a_last_copy_in_memory](bugs/restore_deletes_a_last_copy_in_memory.md) | A restore deleted the kept last copy of a version in memory |
 | [restore_does_not_await_newer_machines](bugs/restore_does_not_await_newer_machines.md) | A restored deployment did not wait for machines that had enrolled since the backup |
+| [restore_doubles_a_guests_replicas](bugs/restore_doubles_a_guests_replicas.md) | After a restore from before a guest's join, a retry ran replicas twice |
+| [restore_doubles_an_adapter_on_trial](bugs/restore_doubles_an_adapter_on_trial.md) | A restore raised an adapter's count for good |
 | [restore_drops_a_revived_machines_replicas](bugs/restore_drops_a_revived_machines_replicas.md) | After a restore, `endpoints` was empty if the replicas' machine was dead in the backup |
 | [restore_drops_kept_copies](bugs/restore_drops_kept_copies.md) | A restore dropped `warm --keep` |
 | [restore_forgets_which_certificate_to_refuse](bugs/restore_forgets_which_certificate_to_refuse.md) | After a restore, etcd accepted a replaced controller's certificate |
 | [restore_hides_the_cause_of_a_loss](bugs/restore_hides_the_cause_of_a_loss.md) | The fault suite missed an operator's word when a restore followed |
 | [restore_in_upgrade_shuts_out_old_controllers](bugs/restore_in_upgrade_shuts_out_old_controllers.md) | A restore during an upgrade shut out the older controllers |
 | [restore_lists_dead_endpoints](bugs/restore_lists_dead_endpoints.md) | Just after a restore, `endpoints` listed the backup's replicas, or none |
+| [restore_loads_a_retired_adapter](bugs/restore_loads_a_retired_adapter.md) | A restore loaded a retired adapter |
 | [restore_narrows_attachments](bugs/restore_narrows_attachments.md) | A restore unloaded an adapter that had been given to all replicas |
 | [restore_preempts_for_a_count_of_the_past](bugs/restore_preempts_for_a_count_of_the_past.md) | A restore preempted servers for the backup's count |
 | [restore_retires_what_another_cluster_retired](bugs/restore_retires_what_another_cluster_retired.md) | A restore into a new cluster retired what an earlier cluster had retired |
+| [restore_says_that_machines_restarted](bugs/restore_says_that_machines_restarted.md) | Starts that were stopped since the backup were blamed on their machines |
 | [restore_starts_the_backups_release](bugs/restore_starts_the_backups_release.md) | A restore started the backup's release above the count |
 | [restore_still_drops_a_keep](bugs/restore_still_drops_a_keep.md) | A restore still dropped `warm --keep` in two cases |
+| [restore_stops_a_group_that_reloads](bugs/restore_stops_a_group_that_reloads.md) | A restore stopped a group that was reloading |
 | [restore_stops_servers_of_old_drain](bugs/restore_stops_servers_of_old_drain.md) | A restore brought back an old drain |
 | [restore_suspends_a_valid_pass](bugs/restore_suspends_a_valid_pass.md) | One site's restore failed a valid token's upload through another |
 | [restore_swaps_one_replicas_adapter](bugs/restore_swaps_one_replicas_adapter.md) | A restore replaced one replica's adapter with another's |
 | [restore_trusts_a_rotten_name_record](bugs/restore_trusts_a_rotten_name_record.md) | A restore believed a rotten record of a name |
 | [restore_unguards_last_copies](bugs/restore_unguards_last_copies.md) | A restored catalog let unknown copies go |
 | [restore_with_one_replica_out_loses_fleet](bugs/restore_with_one_replica_out_loses_fleet.md) | A restore with one controller out lost every server |
+| [restore_without_the_origin_starts_retired](bugs/restore_without_the_origin_starts_retired.md) | A restore without the origin started retired versions |
 | [restored_canary_goes_to_all_replicas](bugs/restored_canary_goes_to_all_replicas.md) | After `accept-loss`, a canary of one got all the replicas |
 | [restored_canary_replaces_no_loss](bugs/restored_canary_replaces_no_loss.md) | After a restore, a deployment with a canary replaced no replica |
 | [restored_origin_forgets_damage](bugs/restored_origin_forgets_damage.md) | Known damage was cleared without proof |
@@ -638,20 +788,29 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [retain_purges_after_a_restore_by_a_slow_clock](bugs/retain_purges_after_a_restore_by_a_slow_clock.md) | After a restore by a slow clock, `retain` purged what a lost deployment needed |
 | [retain_purges_after_a_restore_without_the_origin](bugs/retain_purges_after_a_restore_without_the_origin.md) | After a restore without the origin, `retain` purged what a lost deployment needed |
 | [retire_after_a_restore_takes_the_serving_release](bugs/retire_after_a_restore_takes_the_serving_release.md) | After a restore, `retire` took the release that a deployment served |
+| [retire_takes_the_version_of_a_deployment_that_the_backup_lacks](bugs/retire_takes_the_version_of_a_deployment_that_the_backup_lacks.md) | `retire` took the version of a deployment that the backup lacked |
+| [retire_waits_for_a_paused_origin](bugs/retire_waits_for_a_paused_origin.md) | `retire` blamed the catalog for an origin that was away |
 | [retirement_during_a_restore_is_undone](bugs/retirement_during_a_restore_is_undone.md) | A version that was retired while a restore was planned started again |
 | [returning_controller_revives_dead_endpoint](bugs/returning_controller_revives_dead_endpoint.md) | A controller that woke revived a dead machine |
 | [returning_holder_is_never_used](bugs/returning_holder_is_never_used.md) | A holder that came back was never used |
 | [revocation_is_lost_with_the_disk](bugs/revocation_is_lost_with_the_disk.md) | A token that was revoked while the origin was away worked again after a restore |
 | [revoke_all_of_none_is_forgotten](bugs/revoke_all_of_none_is_forgotten.md) | `tokens --revoke-all` recorded nothing in a site with no token |
 | [revoked_source_stays_connected](bugs/revoked_source_stays_connected.md) | A machine went on reading from a peer that had been forgotten |
+| [revoked_token_reads_metrics](bugs/revoked_token_reads_metrics.md) | A revoked token read `/metrics` on a controller that was cut off |
 | [rival_takes_a_rolls_room](bugs/rival_takes_a_rolls_room.md) | A waiting deployment could still take a roll's room |
+| [roll_drops_an_adapter_and_succeeds](bugs/roll_drops_an_adapter_and_succeeds.md) | A roll to a runtime without `on_attach` dropped an adapter, and succeeded |
+| [roll_hangs_beside_preemptible_work](bugs/roll_hangs_beside_preemptible_work.md) | A roll to wider replicas never moved beside preemptible work |
 | [roll_leaves_all_replicas_on_one_machine](bugs/roll_leaves_all_replicas_on_one_machine.md) | A roll left all serving replicas on one machine |
 | [roll_of_many_groups_stalls_the_leader](bugs/roll_of_many_groups_stalls_the_leader.md) | One roll of many groups stopped all writes |
 | [roll_relies_on_a_hung_server](bugs/roll_relies_on_a_hung_server.md) | A roll relied on a server that hung as soon as it was ready |
 | [roll_stops_replicas_for_room_that_it_never_gets](bugs/roll_stops_replicas_for_room_that_it_never_gets.md) | A roll kept stopping healthy replicas for room that others then took |
+| [roll_stops_replicas_while_the_origin_is_away](bugs/roll_stops_replicas_while_the_origin_is_away.md) | A roll stopped serving replicas while the origin was away |
+| [roll_to_a_lost_version_stops_replicas_for_ever](bugs/roll_to_a_lost_version_stops_replicas_for_ever.md) | A roll to a lost version kept restarting good replicas |
+| [roll_to_groups_misses_the_stops_that_make_room](bugs/roll_to_groups_misses_the_stops_that_make_room.md) | A roll to groups missed the stops that would have made room |
 | [roll_trades_a_sound_gpu_for_a_broken_machine](bugs/roll_trades_a_sound_gpu_for_a_broken_machine.md) | A roll gave up a sound GPU for room on a broken machine |
 | [rollback_reaches_another_teams_version](bugs/rollback_reaches_another_teams_version.md) | A team's `rollback` started another team's version |
 | [rollback_skips_the_release_that_served](bugs/rollback_skips_the_release_that_served.md) | `rollback` went back two releases if the deployment was short of its count |
+| [rolled_back_cache_is_inherited_later](bugs/rolled_back_cache_is_inherited_later.md) | A rolled-back release's cache was inherited ten releases later |
 | [roomless_pod_holds_its_gpus](bugs/roomless_pod_holds_its_gpus.md) | A Pod on a node with no disk room held its GPUs without limit |
 | [rot_in_a_large_catalog_repeats_a_start](bugs/rot_in_a_large_catalog_repeats_a_start.md) | In a large catalog, one flipped bit made a retry start its servers again |
 | [rot_in_lasting_retires_a_live_version](bugs/rot_in_lasting_retires_a_live_version.md) | A flipped bit in `lasting.json` retired a live version |
@@ -661,8 +820,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [rotten_key_names_another_record](bugs/rotten_key_names_another_record.md) | A damaged key became that of another record |
 | [rotten_record_loses_a_version_at_a_restore](bugs/rotten_record_loses_a_version_at_a_restore.md) | One flipped bit at the origin made a restore lose a saved version |
 | [rotten_revision_keeps_catalog_closed](bugs/rotten_revision_keeps_catalog_closed.md) | A damaged revision number kept the catalog closed |
+| [router_drops_a_lost_replica_after_one_503](bugs/router_drops_a_lost_replica_after_one_503.md) | The example router dropped a lost replica after one 503 |
 | [router_passes_cookies_between_callers](bugs/router_passes_cookies_between_callers.md) | The example router sent one caller's cookie with another's request |
+| [rule_never_lets_go_what_one_site_purged](bugs/rule_never_lets_go_what_one_site_purged.md) | A rule never let go of a tag that one site had purged for itself |
 | [rule_purges_the_newest_tag](bugs/rule_purges_the_newest_tag.md) | A rule purged the newest tag when another site's clock was ahead |
+| [rule_purges_the_tag_just_published](bugs/rule_purges_the_tag_just_published.md) | `retain` purged the tag that had just been published |
 | [rule_retires_a_tag_in_use](bugs/rule_retires_a_tag_in_use.md) | A rule retired a tag that another site had just started |
 | [runbook_undoes_a_promotion](bugs/runbook_undoes_a_promotion.md) | The restore runbook's `scale` undid a promotion |
 | [runtimes_are_not_read_again](bugs/runtimes_are_not_read_again.md) | A failed read of the runtimes file was never repeated |
@@ -677,38 +839,52 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [scrub_sticks_on_a_busy_copy](bugs/scrub_sticks_on_a_busy_copy.md) | The scrub never reached some copies |
 | [second_clone_takes_idle_machines_name](bugs/second_clone_takes_idle_machines_name.md) | A machine remembered only its last clone's address |
 | [second_restore_locks_out_the_fleet](bugs/second_restore_locks_out_the_fleet.md) | A second restore in a new cluster, with the origin away, locked out every machine |
+| [second_rollback_of_a_canary_goes_back_two](bugs/second_rollback_of_a_canary_goes_back_two.md) | A repeated `rollback` of a canary went back two releases |
 | [secret_behind_a_turned_link_is_readable](bugs/secret_behind_a_turned_link_is_readable.md) | A secret behind a link that was turned stayed readable |
 | [secret_that_becomes_a_link_is_readable](bugs/secret_that_becomes_a_link_is_readable.md) | A hidden file that was replaced by a link could be read under root |
 | [server_keeps_deleted_shared_memory](bugs/server_keeps_deleted_shared_memory.md) | A server kept deleted shared memory allocated |
 | [server_reads_the_join_token_file](bugs/server_reads_the_join_token_file.md) | Servers could read the join token |
 | [server_reads_the_next_join_token](bugs/server_reads_the_next_join_token.md) | Running servers could read a join token in the agent's folder |
+| [server_that_never_listens_is_listed](bugs/server_that_never_listens_is_listed.md) | A server that never opened its port was an endpoint |
 | [servers_read_a_controllers_keys](bugs/servers_read_a_controllers_keys.md) | Servers could read the keys of a controller on their host |
+| [servers_share_the_agents_caches](bugs/servers_share_the_agents_caches.md) | One team's server left code that another team's server ran |
 | [settled_before_last_good](bugs/settled_before_last_good.md) | A wait returned before its release was the one to go back to |
+| [seven_of_eight_ranks_are_saved](bugs/seven_of_eight_ranks_are_saved.md) | Seven of eight ranks were saved |
 | [short_life_cuts_a_trial](bugs/short_life_cuts_a_trial.md) | A short life after long ones, or a change of leader, cut a trial short |
+| [short_silence_takes_a_rolling_groups_room](bugs/short_silence_takes_a_rolling_groups_room.md) | A silence of seconds gave a rolling group's GPUs away |
 | [shown_halt_is_lifted_without_evidence](bugs/shown_halt_is_lifted_without_evidence.md) | A shown halt was lifted by `retire --force` or by set-aside machines |
 | [silent_member_ends_a_serving_group](bugs/silent_member_ends_a_serving_group.md) | A serving group was ended with no drain when one member's agent was away |
 | [silent_origin_delays_a_failed_publish](bugs/silent_origin_delays_a_failed_publish.md) | A silent origin failed a publish later than promised |
+| [site_evicts_on_unread_custodians](bugs/site_evicts_on_unread_custodians.md) | A site evicted the only sound copy on the word of three unread custodians |
 | [site_takeover_lets_retain_purge](bugs/site_takeover_lets_retain_purge.md) | A site's takeover let `retain` purge what it kept and served |
 | [slice_with_status_200_is_blamed_on_the_source](bugs/slice_with_status_200_is_blamed_on_the_source.md) | A slice with the status 200 was blamed on a changed file |
 | [slow_bucket_holds_up_every_verify](bugs/slow_bucket_holds_up_every_verify.md) | A slow bucket held up `verify` of every other version |
 | [slow_check_never_meets_the_kubelet](bugs/slow_check_never_meets_the_kubelet.md) | A check of just over two minutes missed every call of the kubelet |
+| [slow_clock_ages_a_republished_tag](bugs/slow_clock_ages_a_republished_tag.md) | A slow clock made a rule purge the newest tag |
 | [slow_clock_finishes_part_of_a_call](bugs/slow_clock_finishes_part_of_a_call.md) | A client with a slow clock finished only part of a large call |
+| [slow_clock_lets_a_purge_through_after_a_restore](bugs/slow_clock_lets_a_purge_through_after_a_restore.md) | After a restore by a slow clock, a purge deleted a serving version |
+| [slow_daemon_leaves_a_dead_server_listed](bugs/slow_daemon_leaves_a_dead_server_listed.md) | A dead server stayed listed while its daemon was slow |
 | [slow_freeing_passes_the_cap](bugs/slow_freeing_passes_the_cap.md) | The disk cap was passed, or counted wrongly |
 | [slow_holder_never_vouches](bugs/slow_holder_never_vouches.md) | A holder whose disk read under 100 MB/s could never vouch |
 | [slow_origin_gives_no_byte](bugs/slow_origin_gives_no_byte.md) | A slow origin gave no byte |
 | [slow_origin_never_proves_a_copy](bugs/slow_origin_never_proves_a_copy.md) | The origin's proof never ended below 1.1 MB/s |
+| [slow_publishers_sound_copy_ranks_last](bugs/slow_publishers_sound_copy_ranks_last.md) | A new version's first start failed on a rotten file, beside a sound one |
+| [slow_rebuilder_holds_up_a_start](bugs/slow_rebuilder_holds_up_a_start.md) | A rebuild from a slow disk held up starts on sound machines |
 | [slow_restart_fails_the_test_of_a_hung_server](bugs/slow_restart_fails_the_test_of_a_hung_server.md) | A slow restart failed the test of a hung server |
 | [slow_share_stops_every_opening](bugs/slow_share_stops_every_opening.md) | Vetting whole mounts stopped a root server on a slow share, and refused it ordinary files |
 | [small_deployment_never_rolls_back](bugs/small_deployment_never_rolls_back.md) | A small deployment was never rolled back |
+| [small_part_takes_the_large_parts_machine](bugs/small_part_takes_the_large_parts_machine.md) | A group that fits was refused with `no_disk_space` |
 | [sound_copy_holds_up_a_rescue](bugs/sound_copy_holds_up_a_rescue.md) | A spot drain copied a sound version first, and lost the one that the origin had lost |
 | [sound_images_are_refused](bugs/sound_images_are_refused.md) | An image was refused if its model's files were links to another folder |
 | [sound_machine_idles_beside_a_killer](bugs/sound_machine_idles_beside_a_killer.md) | A deployment stayed on a machine that ended every server, while a sound one idled |
 | [sound_roll_closes_idle_machines](bugs/sound_roll_closes_idle_machines.md) | A sound roll closed machines with idle GPUs to everybody else |
+| [sound_twin_does_not_mend_a_last_copy](bugs/sound_twin_does_not_mend_a_last_copy.md) | A last copy was not mended from the same bytes in its own folder |
 | [source_is_read_from_the_origins_account](bugs/source_is_read_from_the_origins_account.md) | A source was read from the origin's account |
 | [source_that_keeps_breaking_never_fails](bugs/source_that_keeps_breaking_never_fails.md) | A source that kept breaking never counted as too slow |
 | [source_token_goes_with_the_origins_keys](bugs/source_token_goes_with_the_origins_keys.md) | A source's session token was sent with the origin's keys |
 | [source_variables_break_the_origin](bugs/source_variables_break_the_origin.md) | The variables for a source also applied to the origin |
 | [spent_body_key_gives_up_nothing](bugs/spent_body_key_gives_up_nothing.md) | A deployment's write whose own key is spent gives up no other call |
+| [split_catalog_drops_later_writes](bugs/split_catalog_drops_later_writes.md) | Controllers that `accept-loss` left out went on acknowledging writes |
 | [split_ggufs_complete_each_other](bugs/split_ggufs_complete_each_other.md) | A part of one split GGUF stood in for that of another |
 | [spot_drain_leaves_a_last_delta](bugs/spot_drain_leaves_a_last_delta.md) | A spot drain left behind a version that was there as a base and a delta |
 | [spot_drain_saves_no_last_copy](bugs/spot_drain_saves_no_last_copy.md) | A spot machine's drain copied nothing while the origin was down |
@@ -716,8 +892,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [stalled_leader_blames_the_fleet](bugs/stalled_leader_blames_the_fleet.md) | A controller that got no core for seconds called every machine silent |
 | [stalled_watch_frees_a_live_pods_gpus](bugs/stalled_watch_frees_a_live_pods_gpus.md) | A live Pod's start lost its GPUs while the gate controller could not follow Pods |
 | [stand_in_passes_max_surge](bugs/stand_in_passes_max_surge.md) | Stopping a roll's new replicas brought the old release back, beyond `max_surge` |
+| [stand_ins_take_a_rolling_groups_room](bugs/stand_ins_take_a_rolling_groups_room.md) | A roll to groups started and stopped stand-ins without end |
 | [standby_drops_healthy_endpoints](bugs/standby_drops_healthy_endpoints.md) | A controller with a broken link called healthy replicas silent |
 | [standby_locks_out_its_agents](bugs/standby_locks_out_its_agents.md) | A standby cluster locked out the agents that had enrolled in it |
+| [start_and_stop_wait_in_silence](bugs/start_and_stop_wait_in_silence.md) | `start` and `stop --wait` waited in silence |
+| [start_ends_before_its_prestarted_process](bugs/start_ends_before_its_prestarted_process.md) | A start was `stopped` while its prestarted process lived |
 | [start_fails_as_its_holder_returns](bugs/start_fails_as_its_holder_returns.md) | A start failed with `origin_changed` just as its version's only holder returned |
 | [start_fails_beside_a_sound_holder](bugs/start_fails_beside_a_sound_holder.md) | Starts failed with `origin_changed` beside a sound holder |
 | [start_fails_while_the_holder_lists_its_disk](bugs/start_fails_while_the_holder_lists_its_disk.md) | A start failed while the only holder listed its disk |
@@ -725,18 +904,28 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [start_hangs_after_restore](bugs/start_hangs_after_restore.md) | After a restore, machines took up no new start of a later version |
 | [start_times_out_while_holders_read](bugs/start_times_out_while_holders_read.md) | A start timed out while holders read the copy that it had to evict |
 | [start_waits_for_ever_on_a_refused_file](bugs/start_waits_for_ever_on_a_refused_file.md) | A start waited for ever while the proof of a last copy kept failing |
+| [starts_of_two_sites_share_an_id](bugs/starts_of_two_sites_share_an_id.md) | Starts in different sites got the same id |
 | [starved_controller_offers_dead_servers](bugs/starved_controller_offers_dead_servers.md) | A starved controller offered a dead machine's servers |
 | [stateful_set_hides_a_budgets_circle](bugs/stateful_set_hides_a_budgets_circle.md) | A StatefulSet's missing Pod kept its other Pods on a damaged copy |
+| [status_names_another_teams_file](bugs/status_names_another_teams_file.md) | `status` showed a team a file of another team's version |
+| [steady_router_never_gets_the_endpoints](bugs/steady_router_never_gets_the_endpoints.md) | A router that read steadily never got the endpoints |
 | [step_2_confirms_the_backups_other_fields](bugs/step_2_confirms_the_backups_other_fields.md) | The restore runbook's `scale` confirmed the backup's other fields, if the machine reported later |
 | [step_2_makes_a_deployment_preemptible_again](bugs/step_2_makes_a_deployment_preemptible_again.md) | Setting a deployment again made it preemptible again |
 | [step_2_promotes_a_live_canary](bugs/step_2_promotes_a_live_canary.md) | The restore runbook's `scale` promoted a canary while an earlier one drained |
 | [step_2_revives_the_backups_halt](bugs/step_2_revives_the_backups_halt.md) | Setting the version again revived the backup's halt |
 | [stop_after_delete_cuts_drain](bugs/stop_after_delete_cuts_drain.md) | A stop after `scale --delete` cut the drain short |
+| [stop_by_version_is_undone_by_adoption](bugs/stop_by_version_is_undone_by_adoption.md) | After a restore, an adoption undid a stop by version |
+| [stop_by_version_misses_a_lost_server](bugs/stop_by_version_misses_a_lost_server.md) | A stop by version missed lost servers |
+| [stop_of_a_lost_anywhere_start_stops_nothing](bugs/stop_of_a_lost_anywhere_start_stops_nothing.md) | A stop of a lost start of `anywhere` stopped nothing |
+| [stop_that_meets_a_death_is_undone](bugs/stop_that_meets_a_death_is_undone.md) | A stop that met its machine's death was undone by an adoption |
+| [stop_wait_succeeds_while_a_lost_server_runs](bugs/stop_wait_succeeds_while_a_lost_server_runs.md) | `stop --wait` succeeded while a lost server ran |
+| [stopped_anywhere_start_moves](bugs/stopped_anywhere_start_moves.md) | A start of `anywhere` changed its machine after it was `stopping` |
 | [stopped_from_pretrained_is_saved](bugs/stopped_from_pretrained_is_saved.md) | A snapshot whose `from_pretrained` was stopped in its weights was saved as a version |
 | [stopped_pod_has_no_reason](bugs/stopped_pod_has_no_reason.md) | A Pod's start stayed `stopping` with no reason |
 | [store_keeps_disk_full_without_controllers](bugs/store_keeps_disk_full_without_controllers.md) | An agent that restarted without controllers let its disk fill |
 | [store_reachable_through_a_bind_mount](bugs/store_reachable_through_a_bind_mount.md) | A server reached the store through another mount |
 | [stranded_replica_has_no_reason](bugs/stranded_replica_has_no_reason.md) | A deployment that lacked room said nothing, and lost its turn |
+| [stray_file_strands_a_last_copy](bugs/stray_file_strands_a_last_copy.md) | A stray file kept a last copy from being rescued |
 | [stream_check_misdates_a_start](bugs/stream_check_misdates_a_start.md) | The fault suite asked a stream for events from before it began |
 | [strict_gate_requires_a_cordoned_node](bugs/strict_gate_requires_a_cordoned_node.md) | A Pod was tied to a node that was cordoned or died during its fetch |
 | [strict_umask_hides_the_copy](bugs/strict_umask_hides_the_copy.md) | A strict umask hid the copy from its server |
@@ -748,6 +937,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [taint_lifted_on_the_old_hosts_word](bugs/taint_lifted_on_the_old_hosts_word.md) | A new host's taint was removed because the old host's agent answered |
 | [takeover_locks_other_sites_out](bugs/takeover_locks_other_sites_out.md) | The takeover runbook locked the other sites out of Weightline's own origin |
 | [takeover_purges_the_old_clusters_files](bugs/takeover_purges_the_old_clusters_files.md) | A cluster that had taken over purged the files of the old one, which was back at work |
+| [takeover_stops_a_group_that_enrols_slowly](bugs/takeover_stops_a_group_that_enrols_slowly.md) | A takeover stopped groups whose machines had yet to enrol again |
+| [team_is_told_other_deployments_names](bugs/team_is_told_other_deployments_names.md) | A team was told the names of deployments of no team |
+| [teams_stop_misses_replicas_in_a_guest](bugs/teams_stop_misses_replicas_in_a_guest.md) | A team's stop by version stopped nothing in a guest |
 | [test_bucket_loses_its_port](bugs/test_bucket_loses_its_port.md) | The tests' S3 server lost one of its ports |
 | [test_counts_a_hedge_as_a_restart](bugs/test_counts_a_hedge_as_a_restart.md) | A test took a repeated request for a fetch that began again |
 | [test_starts_on_a_restarting_agent](bugs/test_starts_on_a_restarting_agent.md) | A test started a server while its only agent was registering |
@@ -758,6 +950,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [token_is_logged_with_a_bad_header](bugs/token_is_logged_with_a_bad_header.md) | A token with a Windows line end was logged |
 | [token_of_a_fast_clock_outlasts_its_revocation](bugs/token_of_a_fast_clock_outlasts_its_revocation.md) | A token that was made under a fast clock outlasted its revocation |
 | [token_under_a_wrong_key_keeps_its_role](bugs/token_under_a_wrong_key_keeps_its_role.md) | A token that was moved to a key such as `old-admin` kept its role |
+| [torn_cache_outlasts_a_power_cut](bugs/torn_cache_outlasts_a_power_cut.md) | A cache that a power cut had torn reached the next server |
+| [tracker_goes_back_to_an_earlier_form](bugs/tracker_goes_back_to_an_earlier_form.md) | A tracker went back to an earlier form of a start |
+| [tracker_misses_a_reload](bugs/tracker_misses_a_reload.md) | A tracker missed a reload |
 | [tracker_raises_after_outage](bugs/tracker_raises_after_outage.md) | `tracker.wait` raised the error of an outage that had ended |
 | [trial_hides_no_room](bugs/trial_hides_no_room.md) | A trial said nothing of a lack of room, and lost freed GPUs to later starts |
 | [trial_holds_idle_gpus](bugs/trial_holds_idle_gpus.md) | A trial kept idle GPUs from everybody else |
@@ -766,13 +961,16 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [trial_sets_a_healthy_machine_aside](bugs/trial_sets_a_healthy_machine_aside.md) | A trial could set a healthy machine aside |
 | [trickle_near_the_end_holds_a_fetch](bugs/trickle_near_the_end_holds_a_fetch.md) | A peer that trickled just before the end held a fetch for two minutes |
 | [truncated_listing_is_saved](bugs/truncated_listing_is_saved.md) | Only the first page of a source bucket was saved |
+| [trying_an_adapter_on_one_replica_unloads_all](bugs/trying_an_adapter_on_one_replica_unloads_all.md) | A refused try with `--replicas 1` left the name on no replica |
 | [turned_link_kills_the_server](bugs/turned_link_kills_the_server.md) | A hidden link that was deleted and made again could get a root server killed |
 | [two_budgets_keep_a_pod_that_cannot_start](bugs/two_budgets_keep_a_pod_that_cannot_start.md) | Two budgets kept a Pod that could never start |
 | [two_hosts_swap_a_nodes_key](bugs/two_hosts_swap_a_nodes_key.md) | Two hosts under one Node's name took its key from each other for ever |
 | [two_machines_kill_ready_servers](bugs/two_machines_kill_ready_servers.md) | Machines that ended ready servers got a good release rolled back for good |
 | [two_restores_both_succeed](bugs/two_restores_both_succeed.md) | Two restores at once both reported success |
+| [two_restores_double_anywhere_replicas](bugs/two_restores_double_anywhere_replicas.md) | After restores of both sites in turn, a retry ran replicas twice |
 | [two_rolls_evict_each_other](bugs/two_rolls_evict_each_other.md) | Two rolls evicted each other's copies without end |
 | [two_warms_evict_each_other](bugs/two_warms_evict_each_other.md) | Two `warm` requests that could not be met evicted each other without end |
+| [two_winners_wait_for_each_other](bugs/two_winners_wait_for_each_other.md) | Two winners waited for each other on idle GPUs |
 | [two_writes_give_up_nothing](bugs/two_writes_give_up_nothing.md) | A refused call for many machines did not use up its key |
 | [typo_in_hide_kills_the_agent](bugs/typo_in_hide_kills_the_agent.md) | A typing mistake in `hide` crashed every agent |
 | [umoci_layer_is_refused](bugs/umoci_layer_is_refused.md) | A layer from `umoci insert` was refused |
@@ -785,12 +983,15 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [unfinished_snapshot_in_an_image_is_saved](bugs/unfinished_snapshot_in_an_image_is_saved.md) | An unfinished snapshot in an image or a bucket was saved with no weights |
 | [unit_cannot_read_the_boards_uuid](bugs/unit_cannot_read_the_boards_uuid.md) | Under the unit, a machine with bonded cards was refused after a reboot |
 | [unlabelled_node_loses_its_name](bugs/unlabelled_node_loses_its_name.md) | A second host could take the name of a Node that had enrolled under 0.5.0 |
+| [unlistable_copy_stops_all_starts](bugs/unlistable_copy_stops_all_starts.md) | One copy whose folder could not be listed failed the machine's other starts |
+| [unread_endpoint_streams_fill_memory](bugs/unread_endpoint_streams_fill_memory.md) | Unread streams of endpoints filled a controller's memory |
 | [unread_replies_hold_memory](bugs/unread_replies_hold_memory.md) | Callers that did not read a long list filled a controller's memory |
 | [unreadable_note_fails_a_publish](bugs/unreadable_note_fails_a_publish.md) | A hidden note that could not be read failed the publish, whatever the options |
 | [unrenamable_copy_is_deleted_unconfirmed](bugs/unrenamable_copy_is_deleted_unconfirmed.md) | A damaged copy whose folder could not be renamed was deleted |
 | [unrepeated_report_after_a_silence](bugs/unrepeated_report_after_a_silence.md) | A controller that started during a machine's silence never got its report |
 | [unused_volume_blocks_adoption](bugs/unused_volume_blocks_adoption.md) | A Pod ran on with no start after its pin file was lost |
 | [unused_with_is_refused](bugs/unused_with_is_refused.md) | A `--with` that 0.5.0 took was refused |
+| [unwitting_removed_site_purges_for_all](bugs/unwitting_removed_site_purges_for_all.md) | What a removed site purged before it had heard of its removal was purged in the whole fleet |
 | [update_guard_reads_a_frozen_budget_after_a_reinstall](bugs/update_guard_reads_a_frozen_budget_after_a_reinstall.md) | After a reinstall or a rollback, the guard of updates judged by a frozen budget |
 | [upgrade_drops_a_revocation_of_a_cut](bugs/upgrade_drops_a_revocation_of_a_cut.md) | A revocation by 0.7.0 missed a rotated token after the upgrade |
 | [upgrade_hands_out_refused_origin_token](bugs/upgrade_hands_out_refused_origin_token.md) | In an upgrade an agent got a token that the old origin refuses |
@@ -807,14 +1008,25 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [verify_misses_rot_under_mapping_server](bugs/verify_misses_rot_under_mapping_server.md) | `verify` called a copy sound without reading its disk |
 | [verify_never_ends_on_a_hung_disk](bugs/verify_never_ends_on_a_hung_disk.md) | One machine's hung disk kept `verify` from ending |
 | [verify_omits_a_bucket_that_failed](bugs/verify_omits_a_bucket_that_failed.md) | `verify` did not mention a bucket that failed, if it found damage elsewhere |
+| [verify_reads_another_disk_than_the_server](bugs/verify_reads_another_disk_than_the_server.md) | `verify` passed a machine whose replica read wrong bytes from a former store |
+| [verify_skips_a_copy_with_a_stray_file](bugs/verify_skips_a_copy_with_a_stray_file.md) | `verify` did not ask a machine whose serving copy was withdrawn |
+| [verify_skips_the_disk_of_a_kept_version](bugs/verify_skips_the_disk_of_a_kept_version.md) | `verify` did not read the disk's copy of a kept version in memory |
 | [version_counts_dead_copies](bugs/version_counts_dead_copies.md) | A version showed copies that were all on dead machines |
+| [vllm_group_meets_on_loopback](bugs/vllm_group_meets_on_loopback.md) | `vllm-group` could not start on machines whose own name is 127.0.1.1 |
 | [vm_clone_passes_for_a_reboot](bugs/vm_clone_passes_for_a_reboot.md) | A virtual machine's clone passed for its reboot |
 | [wait_fails_on_a_past_crash_loop](bugs/wait_fails_on_a_past_crash_loop.md) | `scale --wait` failed with a crash loop that was over |
 | [wait_fails_on_past_failures](bugs/wait_fails_on_past_failures.md) | `scale --wait` failed at once on failures that were long over |
+| [wait_succeeds_after_its_group_size_was_undone](bugs/wait_succeeds_after_its_group_size_was_undone.md) | A wait succeeded after its group size was undone |
 | [wait_succeeds_for_another_release](bugs/wait_succeeds_for_another_release.md) | A deployment write's reply showed another writer's state |
 | [waiting_start_counts_as_under_way](bugs/waiting_start_counts_as_under_way.md) | A comparison in the gate controller's evictions was always true |
 | [walled_receiver_fails_a_whole_burst](bugs/walled_receiver_fails_a_whole_burst.md) | One receiver behind a firewall failed the starts of a whole burst |
+| [warm_makes_eviction_alphabetical](bugs/warm_makes_eviction_alphabetical.md) | Beside a warmed copy, a machine evicted by name |
+| [warmed_copy_is_evicted_first](bugs/warmed_copy_is_evicted_first.md) | A warmed copy was evicted before an idle one in custody |
 | [well_origin_is_called_unavailable](bugs/well_origin_is_called_unavailable.md) | A start was told `origin_unavailable` during a long look at a well origin |
+| [winner_fails_after_its_losers_were_stopped](bugs/winner_fails_after_its_losers_were_stopped.md) | A winner failed as stalled once its losers had been stopped |
 | [withdrawn_join_token_works_again](bugs/withdrawn_join_token_works_again.md) | A withdrawn token came back after a slip, or outlived a failed read |
+| [withdrawn_rule_purges_after_a_sites_loss](bugs/withdrawn_rule_purges_after_a_sites_loss.md) | A withdrawn rule went on purging after the site that had taken the withdrawal was removed |
 | [withdrawn_rule_returns_and_purges](bugs/withdrawn_rule_returns_and_purges.md) | A withdrawn rule came back and purged |
 | [wrapped_server_reads_a_rotated_secret](bugs/wrapped_server_reads_a_rotated_secret.md) | A server under a wrapper with its own mounts read a rotated secret |
+| [wrong_clock_lists_a_backups_endpoints](bugs/wrong_clock_lists_a_backups_endpoints.md) | One wrong clock gave routers a backup's endpoints |
+| [wrong_command_lines_exit_with_1](bugs/wrong_command_lines_exit_with_1.md) | Wrong command lines exited with 1 |
