@@ -49,13 +49,19 @@ async def meet_the_lone_controller(replicas: Replicas, *others: str) -> None:
     replicas.start("c0")
 
 
-async def assert_nothing_is_lost(replicas: Replicas) -> None:
+async def assert_nothing_is_lost(replicas: Replicas, *wiped: str) -> None:
     supervisor = replicas.tasks["c0"][0]
     await until(lambda: supervisor.done() or replicas.catalogs["c0"].loaded)
     if supervisor.done():
         assert "set aside" in str(replicas.tasks["c0"].pop(0).exception())
         await replicas.kill("c0")
         replicas.start("c0")
+        if wiped:
+            # Two of three disks are now empty, so a write may be gone, and only an operator can go on.
+            sound, lost = replicas.catalogs["c2"], ("c0", *wiped)
+            await until(lambda: sorted(sound.replica.rejoin.lost_disks) == sorted(lost))
+            assert not any(each.loaded for each in replicas.catalogs.values())
+            await retried(partial(operations.accept_loss, sound, lost))
     assert [await replicas.notes(name) for name in ("c0", "c1", "c2")] == [{"early", "late"}] * 3
     assert len([*replicas.folder.glob("c0/catalog/generation-*")]) == 1
 
@@ -70,4 +76,4 @@ async def test_nor_does_it_with_the_help_of_an_empty_disk(grown: Replicas) -> No
     await meet_the_lone_controller(grown, "c1")
     await until(lambda: all(each.replica.waiting_for == ("c2",) for each in grown.catalogs.values()))
     grown.start("c2")
-    await assert_nothing_is_lost(grown)
+    await assert_nothing_is_lost(grown, "c1")
