@@ -259,7 +259,12 @@ async def a_stream_confirms_a_replica_whose_machine_reports_late_after_a_restart
     replica = next(iter(stage.state.starts_of_deployment["chat"].values()))
     link = next(each.link for each in stage.machines if each.name == replica.machine)
     withheld, send, told = [], link.send, bytearray()
-    link.send = lambda message: withheld.append(message) if isinstance(message, Report) else send(message)
+
+    def send_all_but_reports(*messages: object) -> bool:
+        withheld.extend(each for each in messages if isinstance(each, Report))
+        return send(*(each for each in messages if not isinstance(each, Report)))
+
+    link.send = send_all_but_reports
 
     async def listen(api: Api, _request, _viewer, position, read, first: bytes) -> None:
         told.extend(first)
