@@ -266,8 +266,8 @@ async def a_stream_confirms_a_replica_whose_machine_reports_late_after_a_restart
 
     link.send = send_all_but_reports
 
-    async def listen(api: Api, _request, _viewer, position, read, first: bytes) -> None:
-        told.extend(first)
+    async def listen(api: Api, _request, _viewer, position, read, first: list[bytes]) -> None:
+        told.extend(b"".join(first))
         while True:
             events, reached = read(position)
             told.extend(b"".join(events) * (reached != position))
