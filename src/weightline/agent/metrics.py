@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from typing import TYPE_CHECKING
 
+from weightline.common.waiting import within
 from weightline.net.channel import split_address
 from weightline.net.listening import listening_socket
 from weightline.policy.agent import AgentState
@@ -61,7 +62,7 @@ def samples(state: AgentState, transfers: Transfers, connected: bool) -> Iterato
 async def serve(address: str, sample: Callable[[], list[Sample]]) -> asyncio.Server:
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with closing(writer), suppress(OSError, EOFError, asyncio.LimitOverrunError):
-            request = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 10)
+            request = await within(reader.readuntil(b"\r\n\r\n"), 10)
             if request.startswith((b"GET /metrics ", b"GET /metrics?")):
                 status, body = b"200 OK", render(sample())
             else:

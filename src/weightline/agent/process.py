@@ -31,6 +31,7 @@ from weightline.common.config import AgentConfig
 from weightline.common.node import announce_ready, run_until_stopped
 from weightline.common.pacing import Paced
 from weightline.common.threads import in_thread, poll
+from weightline.common.waiting import within
 from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.identity import Credentials
 from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
@@ -373,9 +374,7 @@ class Agent:
         }
         if copies and (views := self._servers.models_folders()):
             with suppress(TimeoutError):  # The read of the store says that its disk hangs.
-                found = await asyncio.wait_for(
-                    in_thread("mounts", outside_store, views, copies), STANDSTILL_S
-                )
+                found = await within(in_thread("mounts", outside_store, views, copies), STANDSTILL_S)
         return [
             events.WrongBytesServed(e.version, e.entry.path)
             for e in found

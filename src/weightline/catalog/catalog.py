@@ -11,6 +11,7 @@ from aetcd import rpc
 
 from weightline.catalog.mirror import Mirror, watch_revisions
 from weightline.common.config import MemberConfig
+from weightline.common.waiting import within
 from weightline.etcd import codec, staging
 from weightline.etcd.client import SLOW_CALL_S, Etcd, UnavailableError, most_keys, slices
 from weightline.etcd.reads import read_records
@@ -106,7 +107,7 @@ class Catalog(Mirror):
         waiter = asyncio.get_running_loop().create_future()
         self._waiters[waiter] = revision
         try:
-            await asyncio.wait_for(waiter, timeout_s)
+            await within(waiter, timeout_s)
         except TimeoutError:
             raise UnavailableError("this controller's mirror is behind") from None
         finally:

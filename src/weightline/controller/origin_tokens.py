@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 
 from weightline.common.config import OriginAccess
+from weightline.common.waiting import within
 from weightline.net.pki.tokens import tokens_in
 from weightline.origin.bucket import Bucket
 from weightline.origin.machine_tokens import REVOKED, machine_token, revocation_key
@@ -70,7 +71,7 @@ class OriginTokens:
     async def run(self) -> None:
         while self._access and self._access.token_file:
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._changed.wait(), RETRY_S if self._problem else COMPARE_EVERY_S)
+                await within(self._changed.wait(), RETRY_S if self._problem else COMPARE_EVERY_S)
             self._changed.clear()
             try:
                 await self._tell_origin()

@@ -13,6 +13,7 @@ from urllib.parse import unquote, urlsplit
 
 from weightline.common.chunks import Buffer
 from weightline.common.config import OriginAccess, is_loopback
+from weightline.common.waiting import within
 from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.tokens import tokens_in
 from weightline.origin.errors import Gone as Gone
@@ -203,7 +204,7 @@ class Bucket:
         """
         with self._errors():
             pages = (await self._open()).list(folder, offset=after, chunk_size=PAGE_KEYS)
-            while page := await asyncio.wait_for(_uncancelled(anext(pages, None)), _call_s()):
+            while page := await within(_uncancelled(anext(pages, None)), _call_s()):
                 yield page
 
     async def sizes(self, folder: str) -> dict[str, int]:
@@ -236,7 +237,7 @@ class Bucket:
                 # obstore aborts an upload whose input fails, but not one that is merely dropped.
                 cancelled = True
                 with suppress(Exception):
-                    await asyncio.wait_for(upload, _NODE_SILENCE_S)
+                    await within(upload, _NODE_SILENCE_S)
                 raise
 
     async def create(self, key: str, data: Buffer) -> bool:

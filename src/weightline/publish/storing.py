@@ -10,6 +10,7 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from weightline.common.chunks import MAX_CHUNK_BYTES, Buffer, chunk_bytes_for, digest_of
+from weightline.common.waiting import within
 from weightline.origin import layout
 from weightline.origin.errors import Denied, Gone, Passing, TooSlow
 from weightline.origin.examiner import Examiner
@@ -212,7 +213,7 @@ class Storing:
         except BaseException:
             # Whatever this leaves, a later purge clears.
             with suppress(WeightlineError, TimeoutError):
-                await asyncio.wait_for(self._bucket.delete(key), _CLEAN_UP_S)
+                await within(self._bucket.delete(key), _CLEAN_UP_S)
             raise
         if twin is None:
             return await self._put_record(copy_id, file.bytes, hashes, hint), hashes

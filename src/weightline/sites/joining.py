@@ -13,6 +13,7 @@ from typing import TypeVar
 from msgspec import DecodeError, json
 from msgspec.structs import replace
 
+from weightline.common.waiting import within
 from weightline.net.channel import Channel
 from weightline.net.pki.identity import Role
 from weightline.net.pki.site_trust import visitor
@@ -211,7 +212,7 @@ class Joining:
         channel.on_message, channel.on_close = answers.put_nowait, lambda: answers.put_nowait(None)
         try:
             channel.send(join)
-            verdict = await asyncio.wait_for(answers.get(), ANSWER_TIMEOUT_S)
+            verdict = await within(answers.get(), ANSWER_TIMEOUT_S)
         except TimeoutError:
             message = f"site {token.inviter} did not answer, so the outcome is unknown; join again"
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "site_unreachable") from None
@@ -257,7 +258,7 @@ class Joining:
 
     async def _at_origin(self, request: Awaitable[T]) -> T:
         try:
-            return await asyncio.wait_for(request, ORIGIN_TIMEOUT_S)
+            return await within(request, ORIGIN_TIMEOUT_S)
         except TimeoutError:
             name = self._home.me.name if self._home.me else "this cluster"
             raise WeightlineError(

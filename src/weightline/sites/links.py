@@ -12,6 +12,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
+from weightline.common.waiting import within
 from weightline.net.channel import Channel
 from weightline.net.pki.identity import Role
 from weightline.net.pki.site_trust import visitor
@@ -227,7 +228,7 @@ class Links:
             if not (self._follow_term() and home.me):
                 return None
             channel.send(Hello(home.me, term))
-            return await asyncio.wait_for(answers.get(), GREETING_TIMEOUT_S)
+            return await within(answers.get(), GREETING_TIMEOUT_S)
         finally:
             if channel.on_message is greeted:
                 channel.close()

@@ -7,6 +7,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from weightline.catalog.archive import with_files
+from weightline.common.waiting import within
 from weightline.etcd.lasting import Lasting
 from weightline.origin.layout import Claim
 from weightline.origin.store import Origin
@@ -123,7 +124,7 @@ class SharedNames:
 
         async def enter() -> None:
             with suppress(WeightlineError, TimeoutError):
-                await asyncio.wait_for(self.registrar.enter(taken), WAIT_S)
+                await within(self.registrar.enter(taken), WAIT_S)
 
         if self.are_shared:
             taken = Taken.by(saved)

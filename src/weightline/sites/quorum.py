@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from weightline.common.waiting import within
 from weightline.policy.sites.quorum import (
     bench_of,
     benches_in,
@@ -151,7 +152,7 @@ class Quorum:
                 with suppress(WeightlineError):
                     await self._catch_up(me)
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(self._due.wait(), RETRY_S)
+                    await within(self._due.wait(), RETRY_S)
                 self._due.clear()
 
     def _lagging_site(self) -> Site | None:

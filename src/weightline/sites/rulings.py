@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Iterable
 from contextlib import suppress
 
+from weightline.common.waiting import within
 from weightline.policy.sites.rulings import TRUSTED, RulingIndex
 from weightline.policy.state import Transition
 from weightline.records.base import Data
@@ -72,7 +73,7 @@ class Hearsay:
                 await self.compare(peer)
             if not (peers and self._due):
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(self._linked.wait(), EVERY_S)
+                    await within(self._linked.wait(), EVERY_S)
 
     @property
     def is_caught_up(self) -> bool:

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from weightline.common.waiting import within
 from weightline.etcd.lasting import Lasting
 from weightline.policy.retention import latest_save
 from weightline.policy.sites.membership import news_in, own_site
@@ -82,7 +83,7 @@ class Survey:
         if me is None or not peers or any(map(sites.is_reachable, peers)) or sites.home.is_drill():
             return True
         try:
-            lists = await asyncio.wait_for(self._lists(), ORIGIN_S)
+            lists = await within(self._lists(), ORIGIN_S)
         except (WeightlineError, TimeoutError):
             return False
         heard = news_in(
@@ -108,7 +109,7 @@ class Survey:
     async def _lists_of(self, sites: Collection[tuple[str, str, int]]) -> list[Lasting]:
         """There are none while the origin is away."""
         with suppress(WeightlineError, TimeoutError):
-            lists = (await asyncio.wait_for(self._lists(), ORIGIN_S)).values()
+            lists = (await within(self._lists(), ORIGIN_S)).values()
             return [each for each in lists if (site := own_site(each.sites)) and _identity(site) in sites]
         return []
 

@@ -17,6 +17,7 @@ from weightline.agent.pods import pin_files
 from weightline.agent.pods.mounts import is_missing, mounted_versions, strays, unmounted
 from weightline.common.config import MEMORY_DIR
 from weightline.common.threads import in_thread
+from weightline.common.waiting import within
 from weightline.policy.agent import AgentState, actions, events, layout
 from weightline.protocol import volumes
 from weightline.records.names import check_name
@@ -237,7 +238,7 @@ class PodService:
 
     async def _saved(self) -> None:
         with suppress(TimeoutError):
-            await asyncio.wait_for(self._saves.join(), SAVE_PATIENCE_S)
+            await within(self._saves.join(), SAVE_PATIENCE_S)
 
     async def _save_in_order(self) -> None:
         while True:

@@ -1,6 +1,5 @@
 """Who changed what: which calls are logged, and the call that lists them."""
 
-import asyncio
 import logging
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -9,6 +8,7 @@ from typing import Any
 
 from msgspec import to_builtins
 
+from weightline.common.waiting import within
 from weightline.controller.api.context import Api
 from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery
@@ -156,7 +156,7 @@ async def logged(
         if kind is None:
             intent.is_own = lambda _: True
             try:
-                await asyncio.wait_for(api.core.submit(commands.StopStarts()), LOG_AFTERWARDS_S)
+                await within(api.core.submit(commands.StopStarts()), LOG_AFTERWARDS_S)
             except (WeightlineError, TimeoutError):
                 log.warning("`changes` may lack this: %s", intent.change)
     finally:

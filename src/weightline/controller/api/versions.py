@@ -11,6 +11,7 @@ from aiohttp import web
 from msgspec import UNSET, Meta
 from msgspec.structs import replace
 
+from weightline.common.waiting import within
 from weightline.controller import purging
 from weightline.controller.api.context import Api
 from weightline.controller.api.filters import with_notice
@@ -149,7 +150,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
     if saved and not (saved.purged or saved.origin_broken or saved.barred):
         # This publish may be mending a loss that nobody has noticed, and that took the version's hold too.
         with suppress(TimeoutError):
-            await asyncio.wait_for(api.core.audit.mend_record(saved), SAVE_WAITS_S)
+            await within(api.core.audit.mend_record(saved), SAVE_WAITS_S)
     if saved and (saved.purged or not saved.origin_broken):
         return api.render.version(saved)
     await api.core.audit.settle({sha256 for _, _, sha256 in files})

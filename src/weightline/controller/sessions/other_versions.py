@@ -5,6 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from weightline.catalog.catalog import Catalog
+from weightline.common.waiting import within
 from weightline.controller import notes
 from weightline.origin.store import Origin
 from weightline.policy.state import Transition
@@ -74,7 +75,7 @@ class OtherVersions:
             await self._list()
         elif purged not in known.good_for:
             with suppress(WeightlineError, TimeoutError):
-                await asyncio.wait_for(self._list(), NEWER_LIST_S)
+                await within(self._list(), NEWER_LIST_S)
         listing = self._latest if known is None or self._is_of_this_catalog(self._latest) else known
         return [each for each in listing.manifests if each.version not in self._catalog.state.versions]
 

@@ -13,6 +13,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from weightline.common.config import ControllerConfig, MemberConfig
+from weightline.common.waiting import within
 from weightline.etcd.client import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_CHANGES, join_address
 from weightline.etcd.gossip import Invitation
 from weightline.etcd.supervisor.binary import etcd_version, mismatch
@@ -188,7 +189,7 @@ class EtcdProcess:
         try:
             if politely:
                 self._child.terminate()
-                await asyncio.wait_for(self._ended(), _GRACE_S)
+                await within(self._ended(), _GRACE_S)
         except TimeoutError:
             pass
         finally:

@@ -10,6 +10,7 @@ from random import Random
 
 from msgspec import msgpack
 
+from weightline.common.waiting import within
 from weightline.controller.api.across.own_site import OwnSite
 from weightline.controller.leader.history import START_KEY_PREFIX
 from weightline.policy.state import Transition
@@ -160,8 +161,8 @@ class Hosting:
                 session.settled.clear()
             with suppress(TimeoutError):
                 if not changed:
-                    await asyncio.wait_for(session.grown.wait(), WATCH_S)
-                await asyncio.wait_for(session.settled.wait(), LINGER_S)
+                    await within(session.grown.wait(), WATCH_S)
+                await within(session.settled.wait(), LINGER_S)
             if not changed:
                 # A mirror that is cut off has no news either.
                 await self._core.barrier()
