@@ -5,7 +5,6 @@ from pathlib import Path
 from weightline.client import Client
 from weightline.common.node import run_until_stopped
 from weightline.install.addresses import CONTROLLER_PORT, Endpoint
-from weightline.records.reasons import Code, WeightlineError
 
 
 def gate(
@@ -27,15 +26,11 @@ def gate(
     """
     from weightline.kubernetes.gate.process import GateController
 
-    try:
-        token = token_file.read_text("utf-8-sig", "replace").strip()
-    except OSError as error:
-        raise WeightlineError(Code.BAD_CONFIG, f"cannot read the token file: {error.strerror}") from None
     urls = [
         url if "://" in url else Endpoint.parse("--controller", url, CONTROLLER_PORT).url
         for url in controller
     ]
-    client = Client(urls, token, ca_file=str(ca_file) if ca_file else None)
+    client = Client(urls, token_file, ca_file=str(ca_file) if ca_file else None)
     run_until_stopped("gate", GateController(client, settings, lease_namespace).run)
 
 

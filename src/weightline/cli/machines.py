@@ -5,16 +5,20 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
+from typing import TypeVar
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption, parse_within
 from weightline.cli.output import format_counts, print_json, print_table, printable
 from weightline.cli.usage import UsageError
 from weightline.client import Client
 from weightline.client.calls.fleet import MachineAction
+from weightline.client.patience import Patience
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import PIN_RUNTIMES, State
 from weightline.records.units import format_bytes
 from weightline.records.views import MachinesBody, MachineState, MachineView, Page
+
+T = TypeVar("T")
 
 STATUS_TIMEOUT_S = 4.0
 """How long `status` waits, which allows for a failover. After that it says whom the controllers wait for."""
@@ -105,12 +109,12 @@ def drain(
     busy = [machine.name for machine in drained if machine.starts]
     for machine in drained:
         if machine.starts:
-            _name_pins(client, machine.name, machine.default_runtime)
+            _patiently(_name_pins, client, machine.name, machine.default_runtime)
     if wait:
         for name in busy:
             _await_empty(client, name)
         _await_last_copies(client, machines)
-        drained = [client.get_machine(machine.name) for machine in drained]
+        drained = [_patiently(client.get_machine, machine.name) for machine in drained]
     _print(drained, json)
 
 
@@ -165,16 +169,31 @@ def _name_pins(client: Client, machine: str, default_runtime: str | None) -> Non
 
 def _await_empty(client: Client, name: str) -> None:
     remind_at = time.monotonic() + DRAIN_REMINDER_S
-    while (machine := client.get_machine(name)).starts:
+    while (machine := _patiently(client.get_machine, name)).starts:
         _require_draining(machine)
         if time.monotonic() >= remind_at:
             remind_at = time.monotonic() + DRAIN_REMINDER_S
-            left = list(client.starts(machine=name, state="live"))
-            _say(f"{name} is {machine.state}, and still has {format_counts(Counter(s.state for s in left))}")
-            for deployment in sorted({start.deployment for start in left if start.deployment}):
-                with suppress(WeightlineError):
-                    if reason := client.get_deployment(deployment).reason:
-                        _say(f"deployment {deployment}: {reason.message}")
+            with suppress(WeightlineError):
+                _name_what_is_left(client, machine)
+        time.sleep(DRAIN_POLL_S)
+
+
+def _name_what_is_left(client: Client, machine: MachineView) -> None:
+    left = list(client.starts(machine=machine.name, state="live"))
+    counts = format_counts(Counter(start.state for start in left))
+    _say(f"{machine.name} is {machine.state}, and still has {counts}")
+    for deployment in sorted({start.deployment for start in left if start.deployment}):
+        with suppress(WeightlineError):
+            if reason := client.get_deployment(deployment).reason:
+                _say(f"deployment {deployment}: {reason.message}")
+
+
+def _patiently(read: Callable[..., T], *arguments: object) -> T:
+    patience = Patience()
+    while True:
+        with patience.through_outages():
+            return read(*arguments)
+        _say("waiting: no controller serves just now")
         time.sleep(DRAIN_POLL_S)
 
 
@@ -201,7 +220,7 @@ def _await_last_copies(client: Client, names: tuple[str, ...]) -> None:
             message = "drained, but the controllers cannot check for last copies until they are upgraded"
             raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished") from None
 
-    _until_confirmed(confirm, ("last_copy", "last_copy_unchecked"))
+    _until_confirmed(lambda: _patiently(confirm), ("last_copy", "last_copy_unchecked"))
 
 
 def _until_confirmed(call: Callable[[], object], passing_causes: tuple[str, ...]) -> None:

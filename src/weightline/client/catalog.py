@@ -6,7 +6,6 @@ import socket
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
 from http.client import HTTPException
 from itertools import compress
 from pathlib import Path
@@ -31,12 +30,6 @@ _REFUSALS = (Code.UNAUTHORIZED, Code.FORBIDDEN, Code.OVERLOADED)
 class CatalogClient(Client):
     """A client that can also back up and restore the catalog, and change its controllers."""
 
-    def __init__(
-        self, api: str | Sequence[str], token: str, *, ca_file: str | None = None, timeout_s: float = 9.0
-    ) -> None:
-        super().__init__(api, token, ca_file=ca_file, timeout_s=timeout_s)
-        self._client_of = partial(CatalogClient, token=token, ca_file=ca_file, timeout_s=_PROBE_S)
-
     def catalog(self) -> views.CatalogView:
         """Shows the replicas, and whom they are waiting for. It works without a majority."""
         return self.call("GET", "/v1/catalog", views.CatalogView)
@@ -58,9 +51,10 @@ class CatalogClient(Client):
 
     def back_up(self, path: Path) -> BackupInfo:
         """The file appears only once it is whole, checked and on disk. A link is followed, and stays."""
-        path, headers = backup_target(path), self._headers | {views.ANY_FORMAT_HEADER: "true"}
+        reach = self._access.current()
+        path, headers = backup_target(path), {**reach.headers, views.ANY_FORMAT_HEADER: "true"}
         with NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as draft:
-            answer = self._controllers.ask(
+            answer = reach.controllers.ask(
                 Call("GET", at_site("/v1/catalog/backup", self.site), None, headers, 30.0, True)
             )
             try:
@@ -124,6 +118,10 @@ class CatalogClient(Client):
         """Adds a controller, which votes once it has started and caught up."""
         return self.call("POST", "/v1/catalog/replicas", views.CatalogView, new)
 
+    def _client_of(self, api: str) -> "CatalogClient":
+        cluster = self._access.current().cluster
+        return CatalogClient(api, cluster.token, ca_file=cluster.ca_file, timeout_s=_PROBE_S)
+
     def _answering(self, names: Collection[str]) -> tuple[str, ...]:
         """Which of these controllers answer the client. One that is cut off cannot find that out."""
 
@@ -156,7 +154,9 @@ class CatalogClient(Client):
     def _begin_generation(self, how: str, body: bytes, content_type: str) -> views.NewGeneration:
         """Goes to one controller only. A second would begin another, or advise discarding the first one's."""
         advice = "see with `weightline catalog status` whether a new generation has begun"
-        headers = self._headers | {"Content-Type": content_type}
+        self.catalog()  # Finds a controller that answers.
+        reach = self._access.current()
+        headers = {**reach.headers, "Content-Type": content_type}
         call = Call(
             "POST",
             at_site(f"/v1/catalog/{how}", self.site),
@@ -165,8 +165,7 @@ class CatalogClient(Client):
             LONG_CALL_S,
             instead_of_retrying=advice,
         )
-        self.catalog()  # Finds a controller that answers.
-        return msgspec.json.decode(self._controllers.ask(call, LONG_CALL_S).body, type=views.NewGeneration)
+        return msgspec.json.decode(reach.controllers.ask(call, LONG_CALL_S).body, type=views.NewGeneration)
 
 
 def _refuses_connections(url: str) -> bool:

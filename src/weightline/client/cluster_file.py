@@ -34,14 +34,7 @@ class ClusterFile(Data):
     @classmethod
     def load(cls, path: str | os.PathLike[str] | None = None) -> "ClusterFile":
         """Reads `path`, or else what WEIGHTLINE_CLUSTER names. A folder stands for its cluster.json."""
-        path = path or os.environ.get(CLUSTER_VARIABLE)
-        if not path:
-            raise WeightlineError(
-                Code.BAD_CONFIG, f"no cluster given; pass --cluster FILE or set {CLUSTER_VARIABLE}"
-            )
-        file = Path(path).expanduser()
-        if file.is_dir():
-            file /= "cluster.json"
+        file = locate(path)
         try:
             cluster = read_json(file, cls, "cluster file", warn=False)
         except WeightlineError as error:
@@ -49,3 +42,13 @@ class ClusterFile(Data):
         if cluster.ca_file is None:
             return cluster
         return msgspec.structs.replace(cluster, ca_file=str(file.parent / Path(cluster.ca_file).expanduser()))
+
+
+def locate(path: str | os.PathLike[str] | None) -> Path:
+    path = path or os.environ.get(CLUSTER_VARIABLE)
+    if not path:
+        raise WeightlineError(
+            Code.BAD_CONFIG, f"no cluster given; pass --cluster FILE or set {CLUSTER_VARIABLE}"
+        )
+    file = Path(path).expanduser()
+    return file / "cluster.json" if file.is_dir() else file

@@ -1,14 +1,15 @@
 """Server-sent events, carried on from controller to controller."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import suppress
 from http.client import HTTPException
 from typing import Generic, Self, TypeVar
 
 import msgspec
 
-from weightline.client.controllers import Attempt, Call, Controllers
+from weightline.client.access import Access
+from weightline.client.controllers import Attempt, Call
 from weightline.records.views import StartView
 
 SILENCE_S = 1.2
@@ -30,16 +31,14 @@ class Stream(ABC, Generic[Item]):
 
     def __init__(
         self,
-        controllers: Controllers,
+        access: Access,
         path: str,
-        headers: Mapping[str, str],
         after: str | None,
         timeout_s: float,
         is_forwarded: bool,
     ) -> None:
         self.last_id = after
-        self._controllers = controllers
-        self._headers = headers
+        self._access = access
         self._timeout_s = timeout_s
         self._path = path
         self._silence_s = FORWARDED_SILENCE_S if is_forwarded else SILENCE_S
@@ -70,7 +69,9 @@ class Stream(ABC, Generic[Item]):
             self._attempt = self._connect()
 
     def _connect(self) -> Attempt:
-        headers = {**self._headers, "Last-Event-ID": self.last_id} if self.last_id else self._headers
+        reach = self._access.current()
+        self._controllers = reach.controllers
+        headers = {**reach.headers, "Last-Event-ID": self.last_id} if self.last_id else reach.headers
         attempt = self._controllers.ask(Call("GET", self._path, None, headers, self._timeout_s, stream=True))
         self.last_id = attempt.response.getheader("Last-Event-ID", self.last_id)
         if attempt.connection.sock:

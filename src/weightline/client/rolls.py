@@ -5,9 +5,9 @@ from collections.abc import Callable
 from math import inf
 from operator import attrgetter
 
-from weightline.client.tracker import PATIENCE_S
+from weightline.client.patience import Patience
 from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, NO_SOURCE
-from weightline.records.reasons import PASSING, Code, WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import DeploymentView
 
 POLL_S = 0.25
@@ -32,6 +32,7 @@ def wait_until_settled(
     past_failure_at: float | None = None
     lost_at = inf
     began = read_at = time.monotonic()
+    patience = Patience()
     while True:
         if _release(latest) != _release(asked):
             message = f"the deployment {asked.name} was given another release meanwhile"
@@ -48,14 +49,10 @@ def wait_until_settled(
                 f"{latest.up_to_date} of {latest.replicas} replicas are up to date after {timeout_s:g} s"
             )
         time.sleep(POLL_S)
-        try:
+        with patience.through_outages():
             now = read(asked.name)
             if not now.settled and past_failure_at is None:
                 past_failure_at = failed_at(asked.name) or 0.0
             elif not now.settled and now.reason and now.reason.cause in (CRASH_LOOP, KEEPS_FAILING):
                 has_failed = (failed_at(asked.name) or 0.0) > (past_failure_at or 0.0)
             latest, read_at = now, time.monotonic()
-        except WeightlineError as error:
-            passing = error.reason.code in PASSING
-            if not passing or time.monotonic() - read_at >= PATIENCE_S:
-                raise

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from weightline.client.events import EventStream
 from weightline.client.forking import await_before_fork
+from weightline.client.patience import PATIENCE_S
 from weightline.records.positions import Position
 from weightline.records.reasons import PASSING, Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, State
@@ -21,9 +22,10 @@ OnChange = Callable[[StartView], None]
 
 SETTLED = frozenset(State) - {State.QUEUED, State.PLACED}
 RETRY_S = 0.4
-PATIENCE_S = 60.0
-"""How long `wait` goes on while no controller serves."""
+REFUSED_RETRY_S = 2.0
 
+_MENDABLE = (Code.UNAUTHORIZED, Code.BAD_CONFIG)
+"""These end once the client's files have the new token or authority."""
 _ORDER = {state: index for index, state in enumerate(State)}
 
 
@@ -71,6 +73,8 @@ class Tracker:
         """For the ids in the lookup that is under way, whether the stream has told of them meanwhile."""
         self._outage: tuple[float, float, WeightlineError] | None = None
         """When it began, when the last try began, and how that failed."""
+        self._refusal: tuple[float, WeightlineError] | None = None
+        """When a try last failed for a token or an authority, and how."""
         self._closed = threading.Event()
         self._stream: EventStream | None = None
         self._to_check: SimpleQueue[list[str] | None] = SimpleQueue()
@@ -165,6 +169,8 @@ class Tracker:
     def _raise_if_hopeless(self, start_id: str, wait_began: float) -> None:
         if self._failure:
             raise self._failure
+        if self._refusal and self._refusal[0] >= wait_began:
+            raise self._refusal[1]
         if start_id in self._vanished:
             raise WeightlineError(Code.UNKNOWN_START, f"the catalog no longer knows {start_id}")
         if outage := self._outage:
@@ -248,7 +254,12 @@ class Tracker:
             try:
                 work()
             except WeightlineError as error:
-                if error.reason.code not in (*PASSING, Code.EVENTS_EXPIRED):
+                if error.reason.code in _MENDABLE:
+                    with self._changed:
+                        self._refusal = time.monotonic(), error
+                        self._changed.notify_all()
+                    self._closed.wait(REFUSED_RETRY_S)
+                elif error.reason.code not in (*PASSING, Code.EVENTS_EXPIRED):
                     return self._fail(error)
                 self._closed.wait(random.uniform(0, RETRY_S))
             except Exception as error:

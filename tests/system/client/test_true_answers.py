@@ -51,11 +51,11 @@ def test_a_start_that_was_given_up_cannot_undo_a_later_stop(cluster, monkeypatch
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, "no answer")
 
     with monkeypatch.context() as patch, pytest.raises(WeightlineError, match="the outcome is unknown"):
-        patch.setattr(client._controllers, "ask", hold)
+        patch.setattr(client._access.current().controllers, "ask", hold)
         client.start("m:1", key="mine")
     client.stop(version="m:1")
     with pytest.raises(WeightlineError):
-        client._controllers.ask(held[0])
+        client._access.current().controllers.ask(held[0])
     assert not list(client.starts(state="live"))
     assert len(client.stop(start.id for start in client.start("m:1", key="mine"))) == 1
 
@@ -87,7 +87,9 @@ def test_waits_give_their_reason_and_a_lost_server_does_not_count_as_stopped(up)
 async def test_the_sites_that_a_list_lacks_stay_known_to_its_thread(cluster, monkeypatch):
     client = cluster.client()
     replies = iter((b'{"items": [], "unanswered": ["ohio"]}', b'{"items": []}'))
-    monkeypatch.setattr(client._controllers, "ask", lambda *_: type("Answer", (), {"body": next(replies)}))
+    monkeypatch.setattr(
+        client._access.current().controllers, "ask", lambda *_: type("Answer", (), {"body": next(replies)})
+    )
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
     await asyncio.to_thread(client.at("all").endpoints)
     await asyncio.to_thread(client.lookup, ["s"])

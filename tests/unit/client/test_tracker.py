@@ -117,3 +117,24 @@ def test_a_late_stream_never_shows_a_server_as_it_was_before():
         stream.script.put(view(State.STOPPED))
         tracker.wait([well], until=(), timeout_s=PATIENCE_S)
     assert seen == [well, view(State.STOPPED)]
+
+
+@pytest.mark.parametrize("code", [Code.UNAUTHORIZED, Code.BAD_CONFIG])
+def test_it_works_again_once_a_refused_token_or_authority_is_mended(monkeypatch, code):
+    monkeypatch.setattr(tracker_module, "REFUSED_RETRY_S", 0.01, raising=False)
+    refusing, seen = True, SimpleQueue()
+
+    def connect() -> Stream:
+        if refusing:
+            raise WeightlineError(code, "refused")
+        streams.append(Stream())
+        return streams[-1]
+
+    streams = []
+    with Tracker(connect, lambda ids: [view(State.QUEUED) for _ in ids], seen.put) as tracker:
+        with pytest.raises(WeightlineError, match="refused"):
+            tracker.wait([view(State.QUEUED)], timeout_s=PATIENCE_S)
+        refusing = False
+        eventually(lambda: streams)
+        streams[0].script.put(view(State.RUNNING))
+        assert tracker.wait([view(State.QUEUED)], timeout_s=PATIENCE_S) == [view(State.RUNNING)]

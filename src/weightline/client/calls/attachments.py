@@ -4,11 +4,11 @@ import time
 from collections.abc import Callable, Iterator
 
 from weightline.client.calls.base import Caller, segment
+from weightline.client.patience import Patience
 from weightline.client.rolls import POLL_S
-from weightline.client.tracker import PATIENCE_S
 from weightline.records.attachment_views import AttachmentBody, AttachmentView
 from weightline.records.attachments import START_ENDED, UNKNOWN_ATTACHMENT
-from weightline.records.reasons import PASSING, Code, Reason, WeightlineError
+from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import is_start_id
 from weightline.records.views import AttachmentState, Page
 
@@ -47,7 +47,7 @@ class AttachmentCalls(Caller):
         It fails if the attachment does, if its start ends, or if somebody changes it meanwhile.
         """
         latest = attachment
-        began = read_at = time.monotonic()
+        began, patience = time.monotonic(), Patience()
         while True:
             if latest.version != attachment.version or (
                 latest.version and latest.replicas != attachment.replicas
@@ -65,13 +65,12 @@ class AttachmentCalls(Caller):
                 raise TimeoutError(f"{latest.name} is still {latest.state} after {timeout_s:g} s")
             time.sleep(min(POLL_S, waited_s * _POLLED_SHARE))
             try:
-                latest, read_at = self.get_attachment(target, latest.name), time.monotonic()
+                with patience.through_outages():
+                    latest = self.get_attachment(target, latest.name)
             except WeightlineError as error:
                 if attachment.version is None and _says_gone(error.reason):
                     return AttachmentView(latest.name, None, None, AttachmentState.DETACHED, 0, 0, None)
-                passing = error.reason.code in PASSING
-                if not passing or time.monotonic() - read_at >= PATIENCE_S:
-                    raise
+                raise
 
 
 def _says_gone(reason: Reason) -> bool:

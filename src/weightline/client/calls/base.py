@@ -5,13 +5,15 @@ import os
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from copy import copy
+from pathlib import Path
 from typing import Any, Self, TypeVar, cast
 from urllib.parse import quote, urlencode
 
 import msgspec
 
-from weightline.client.cluster_file import ClusterFile
-from weightline.client.controllers import HEDGE_S, Call, Controllers, at_site
+from weightline.client.access import Access
+from weightline.client.cluster_file import ClusterFile, locate
+from weightline.client.controllers import HEDGE_S, Call, at_site
 from weightline.client.events import Stream
 from weightline.client.given_up import GivenUp
 from weightline.common.destination import LAST_LIST, Destination
@@ -41,20 +43,14 @@ class Caller:
     def __init__(
         self,
         api: str | Sequence[str],
-        token: str,
+        token: str | Path,
         *,
         ca_file: str | None = None,
         timeout_s: float = 9.0,
         site: str | None = None,
     ) -> None:
-        token = token.strip()
-        if not (token.isascii() and token.isprintable()):
-            raise WeightlineError(Code.BAD_CONFIG, "the token has characters that no token has")
-        self._controllers = Controllers([api] if isinstance(api, str) else api, ca_file)
-        # An overloaded controller shares itself out by this name, so a runaway neighbour can't take our part.
-        self._headers = {"Authorization": f"Bearer {token}", "User-Agent": f"weightline (pid {os.getpid()})"}
+        self._access = Access([api] if isinstance(api, str) else api, token, ca_file)
         self._timeout_s = timeout_s
-        self._described: ClusterFile | None = None
         self._last_notice = ""
         self._by_site: dict[str | None, Caller] = {site: self}
         self._address(site)
@@ -74,9 +70,9 @@ class Caller:
         """Makes a client from a cluster file. With no path, uses the file that WEIGHTLINE_CLUSTER names."""
         if isinstance(path, Destination):
             site, path = path.site, path.cluster
-        cluster = ClusterFile.load(path)
+        cluster = ClusterFile.load(file := locate(path))
         client = cls(cluster.api, cluster.token, ca_file=cluster.ca_file, timeout_s=timeout_s)
-        client._described = cluster
+        client._access.follow(file.absolute(), cluster)
         return client.at(site)
 
     def at(self, site: str | None) -> Self:
@@ -99,7 +95,7 @@ class Caller:
 
     def close(self) -> None:
         """Closes the connections. Leaving a `with` block does the same."""
-        self._controllers.close()
+        self._access.close()
 
     def call(
         self,
@@ -115,7 +111,8 @@ class Caller:
         headers: Mapping[str, str] = {},
     ) -> Reply:
         """Any call of the API, with failover."""
-        headers = {**self._headers, **headers}
+        reach = self._access.current()
+        headers = {**reach.headers, **headers}
         if if_match is not None:
             headers["If-Match"] = quote(if_match, safe='*"/, ', errors="replace")
         if method != "GET":
@@ -127,7 +124,7 @@ class Caller:
         except UnicodeEncodeError as error:
             raise WeightlineError(Code.BAD_REQUEST, f"{error.object!r} is not valid text") from None
         call = Call(method, at_site(path, self.site), encoded, headers, timeout_s or self._timeout_s)
-        answer = self._controllers.ask(call, hedge_s)
+        answer = reach.controllers.ask(call, hedge_s)
         try:
             decoded = msgspec.json.decode(answer.body, type=reply)
         except msgspec.DecodeError as error:
@@ -175,7 +172,7 @@ class Caller:
     ) -> Streamed:
         query = urlencode(_query(filters), errors="replace")
         path = at_site(f"{path}?{query}" if query else path, self.site)
-        return kind(self._controllers, path, self._headers, after, self._timeout_s, bool(self.site))
+        return kind(self._access, path, after, self._timeout_s, bool(self.site))
 
     def _each_page(
         self, path: str, page: type[Page[Reply]], filters: Mapping[str, str | None]

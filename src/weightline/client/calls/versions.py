@@ -51,7 +51,8 @@ class PublishOptions(TypedDict, total=False):
 class VersionCalls(Caller):
     """Versions and copies."""
 
-    _publishing: "tuple[str, Publisher] | None" = None
+    _publishing: "tuple[str, Publisher, object] | None" = None
+    """The last token for the origin, its publisher, and the settings that it was made from."""
 
     def versions(self, *, files: bool = True, used_here: bool = False) -> Iterator[views.VersionView]:
         """Those of all sites, or with `used_here` only those that this site has saved or imported."""
@@ -214,16 +215,21 @@ class VersionCalls(Caller):
         # Imported late, because its storage libraries would slow every other command.
         from weightline.publish.publisher import Publisher
 
-        cluster = self._described
-        if cluster is None or cluster.origin is None:
+        reach = self._access.current()
+        cluster, settings = reach.cluster, (reach.cluster, reach.authorities)
+        if cluster.origin is None:
             raise WeightlineError(Code.BAD_CONFIG, "publishing needs a cluster file that names the `origin`")
         # A bucket's certificate comes from a public authority, not from the cluster's.
         ca_file = cluster.ca_file if cluster.origin.startswith("https:") else None
         token = cluster.origin_token or cluster.token
         if token.startswith(TOKEN_PREFIX):
             token = self.at(None).call("GET", "/v1/origin-pass", OriginPass).token or token
-        if self._publishing is None or self._publishing[0] != token:
-            self._publishing = token, Publisher(cluster.origin, token, ca_file, cluster.origin_options)
+        if self._publishing is None or (self._publishing[0], self._publishing[2]) != (token, settings):
+            self._publishing = (
+                token,
+                Publisher(cluster.origin, token, ca_file, cluster.origin_options),
+                settings,
+            )
         return self._publishing[1]
 
     @contextmanager
@@ -231,8 +237,8 @@ class VersionCalls(Caller):
         try:
             yield
         except WeightlineError as error:
-            cluster, used = self._described, self._publishing and self._publishing[0]
-            if not (cluster and used and TOKEN_UNKNOWN_AT_ORIGIN in str(error)) or used in (
+            cluster, used = self._access.current().cluster, self._publishing and self._publishing[0]
+            if not (used and TOKEN_UNKNOWN_AT_ORIGIN in str(error)) or used in (
                 cluster.origin_token,
                 cluster.token,
             ):
