@@ -13,7 +13,7 @@ from weightline.publish.layouts.base import IF_LEFT_OVER, Finding, Listing
 from weightline.publish.pieces import series_from
 
 _TYPE = re.compile(
-    r"(?!te?mp$|part$|st$)[a-z]{1,4}|[A-Z][A-Za-z]{0,3}(?<!TMP)|[a-z]+(txt|sum|sig)"
+    r"(?!(?:te?mp|part|st|(?:xl)?td|dl|down)$)[a-z]{1,4}|[A-Z][A-Za-z]{0,3}(?<!TMP)|[a-z]+(txt|sum|sig)"
     r"|index|config|jsonl|pickle|cache|manifest|signature"
 )
 """An ending that says what a file is, as in model.onnx.json. A temporary one is longer, or random."""
@@ -26,10 +26,17 @@ _ANY_PART = re.compile(
     r"(.+?)(?:_?\.(?:aria2|(?:cr|fdm|op)download|gstmp|incomplete|filepart|lftp-pget-status|!qB|!ut|bc!)"
     r"|\.(?=[a-z]*\d)[a-z\d]{5,8}\.partial)"
     r"|\.azDownload-[\da-f-]{36}-(.+)|\.(.+)\.(?=.+[A-Z])[A-Za-z\d]{6}"
+    r"|(sha256-[\da-f]{64})-partial(?:-\d+)?"
+    r"|(.+\.(?:safetensors|gguf|bin|pth?|ckpt|onnx))(?:\d{9,10}|[a-z\d_]{8}\.part)"
 )
-"""No file is called so on purpose, so these count for any file. The last is rsync's."""
-_NAMELESS = re.compile(r"\.tmp[A-Za-z\d]{6}")
-"""The safetensors library's."""
+"""No file is called so on purpose, so these count for any file.
+
+Those without an ending of their own are AzCopy's, rsync's, Ollama's, s5cmd's and gdown's.
+"""
+_NAMELESS = re.compile(r"\.tmp[A-Za-z\d]{6}|\.goutputstream-[A-Z\d]{6}")
+"""The safetensors library's, and GNOME's."""
+_BUNDLE = re.compile(r"(.+?)\.(?:download|cyberducksegment)/.+")
+"""Safari and Cyberduck keep a file's parts in a folder that is named after it."""
 FOLDER_OF_PARTS = re.compile(r"(|.*?/)(\._____temp|\.([\w-]*[-_])?partial([-_][\w-]*)?|\.parts?|\.~tmp~)/")
 """Where ModelScope keeps parts, and rsync with a usual `--partial-dir` or with `--delay-updates`."""
 
@@ -60,6 +67,8 @@ def _whole_of(path: str) -> str | None:
     """The file that this one was to become."""
     if found := FOLDER_OF_PARTS.match(path):
         return found[1] + inner if (inner := path[found.end() :]) else None
+    if (found := _BUNDLE.fullmatch(path)) and is_named_like_a_model(found[1]):
+        return found[1]
     folder, name = posixpath.split(path)
     if found := _ANY_PART.fullmatch(name):
         return posixpath.join(folder, found[found.lastindex or 0])

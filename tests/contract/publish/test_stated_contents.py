@@ -5,7 +5,7 @@ import json
 import pytest
 
 from tests.support.origin.stand_in import noise
-from tests.support.publish.model_files import safetensors
+from tests.support.publish.model_files import gguf, safetensors, zipped
 from tests.support.publish.publishing import check
 from weightline.publish.division import Divider
 from weightline.publish.plan import Incomplete
@@ -130,3 +130,69 @@ async def test_an_engine_on_one_machine_gets_a_gpu_for_each_rank(tmp_path):
 async def test_a_downloaders_own_ending_shows_an_unfinished_file_of_any_kind(tmp_path, ending):
     with pytest.raises(Incomplete, match="unfinished"):
         await check(tmp_path, MODEL | {f"tokenizer.json.{ending}": b"{"})
+
+
+SETTINGS = {"config.json": text({"architectures": ["Chat"]})}
+TWO = {"a": "m-1.safetensors", "b": "m-2.safetensors"}
+INDEX = {"model.safetensors.index.json": text({"metadata": {"total_size": 2000}, "weight_map": TWO})}
+SHARDS = {path: safetensors(name) for name, path in TWO.items()}
+
+
+@pytest.mark.parametrize("name", ["m.gguf", "pytorch_model.bin", "m.safetensors", "m.pt", "m.onnx", "m.h5"])
+@pytest.mark.parametrize(
+    "answer",
+    [b'{"message":"No"}', b"no healthy upstream", b"Too Many Requests\n", b"<?xml version='1.0'?><Fault/>"],
+)
+async def test_a_servers_answer_is_no_weights(tmp_path, name, answer):
+    with pytest.raises(Incomplete, match="is a short text"):
+        await check(tmp_path, {name: answer})
+    assert (await check(tmp_path, {}, accept=name)).accepted
+
+
+@pytest.mark.parametrize(
+    "model",
+    [SETTINGS, {"adapter_config.json": text({"peft_type": "LORA"})}, {"other.safetensors": WHOLE}],
+)
+async def test_no_text_is_weights_among_a_real_models_files(tmp_path, model):
+    stand_in = {"model.safetensors": "请稍后再试".encode(), "raw.bin": b"no healthy upstream"}
+    await check(tmp_path, stand_in | {"config.json": b"{}"})
+    with pytest.raises(Incomplete, match=r"model\.safetensors' is a short text") as refusal:
+        await check(tmp_path, model)
+    assert len(refusal.value.plan.findings) == 1
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("m.gguf", b"GGVF" + gguf()[4:].replace(b"tokenizer.ggml.tokens", b"general.architecture_")),
+        ("m.gguf", b"GGUF\3\0\x10\0" + gguf()[8:]),
+        ("m.pt", b"PJ" + zipped({"archive/data.pkl": b"."})[2:]),
+    ],
+    ids=["magic", "version", "zip"],
+)
+async def test_damage_to_the_first_bytes_does_not_hide_a_format(tmp_path, name, content):
+    with pytest.raises(WeightlineError, match="has a damaged"):
+        await check(tmp_path, {name: content})
+
+
+@pytest.mark.parametrize(
+    ("folder", "files"),
+    [
+        ("checkpoint-500", INDEX | SHARDS),
+        ("best", INDEX | SHARDS),
+        ("checkpoint-500", MODEL),
+        ("runs/global_step20", {"states.bin": noise(9000)}),
+    ],
+)
+async def test_an_earlier_save_does_not_stand_in_for_lost_shards(tmp_path, folder, files):
+    with pytest.raises(Incomplete, match="missing, like all its others"):
+        await check(tmp_path, INDEX | {f"{folder}/{path}": content for path, content in files.items()})
+    await check(tmp_path, {"original/model.safetensors": WHOLE})
+
+
+@pytest.mark.parametrize("name", ["generation_config.json", ".gitattributes"])
+async def test_what_no_tokenizer_brings_shows_that_weights_were_to_follow(tmp_path, name):
+    await check(tmp_path, SETTINGS | {"tokenizer.json": b"{}"})
+    with pytest.raises(Incomplete, match="there are no weights"):
+        await check(tmp_path, {name: b"{}"})
+    await check(tmp_path, {}, include="*.json")

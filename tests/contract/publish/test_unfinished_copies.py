@@ -133,3 +133,21 @@ async def test_companions_and_kept_copies_of_weights_pass(tmp_path):
     endings = "json sha256 md5sum sig bak backup ema fp16 Q4_K_M v2 1 tar.gz index metadata index.fp16.yaml"
     endings += " checksum signature minisig manifest jsonl pbtxt pickle timing.cache"
     await check(tmp_path, {f"m.pt.{ending}": b"x" for ending in endings.split()} | {"api.pb.go": b"x"})
+
+
+@pytest.mark.parametrize(
+    "part",
+    [
+        "model.safetensors.download/Info.plist",
+        "unet/model.safetensors.cyberducksegment/1",
+        "model.safetensors2871349105",
+        "model.safetensorsk3_x9q1z.part",
+        f"blobs/sha256-{'0' * 64}-partial-3",
+        ".goutputstream-K2J4W1",
+        *(f"model.safetensors.{ending}" for ending in ("td", "xltd", "dl", "down")),
+    ],
+)
+async def test_a_part_may_be_a_folder_or_have_no_ending_of_its_own(tmp_path, part):
+    with pytest.raises(WeightlineError, match="is unfinished"):
+        await check(tmp_path, {"config.json": b"{}", part: b"half"})
+    assert (await check(tmp_path, {}, accept=part)).accepted

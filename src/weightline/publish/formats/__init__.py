@@ -6,7 +6,7 @@ They read a few blocks of a file, wherever it is, and never run anything that it
 import re
 
 from weightline.publish.formats import archives, distributed, gguf, onnx, safetensors
-from weightline.publish.formats.base import BrokenFile, Contents, Reader
+from weightline.publish.formats.base import SHORT_TEXT, BrokenFile, Contents, Reader
 
 __all__ = [
     "WEIGHTS",
@@ -38,6 +38,15 @@ _MAGICS = (gguf.MAGIC, archives.ZIP_MAGIC, *archives.TORCH_MAGICS, archives.HDF5
 _LENGTH_BYTES = 8
 _ARCHIVE = re.compile(rb"\x1f\x8b\x08(?!\0{5}\{)|.{257}ustar(\x0000|  \0)", re.DOTALL)
 """A safetensors header of 559,903 bytes begins like gzip."""
+_TORCH_ZIP = re.compile(rb".{4}[\0\x14]\0.{24}[\w.-]+/data\.pkl", re.DOTALL)
+"""The first member of PyTorch's archives, after whatever stands for the magic."""
+_TEXT = re.compile(rb"[^\0-\x08\x0e-\x1f]+")
+_ANSWER = re.compile(
+    rb"\A\W*(\{\s*\x22|<\??\w)|\b([45]\d\d|error|forbidden|unauthori[sz]ed|denied|upstream|gateway|unavailable|expired"
+    rb"|time(d )?out|too many|limit|invalid|failed|not (found|allowed)|redirect\w*|moved|try again)\b",
+    re.IGNORECASE,
+)
+"""Any other text may be a stand-in for weights, as in a trial, unless it lies among a real model's files."""
 
 
 def read_contents(path: str, head: bytes, file: Reader) -> Contents:
@@ -78,9 +87,23 @@ def read_contents(path: str, head: bytes, file: Reader) -> Contents:
         raise BrokenFile("has a damaged safetensors header")
     elif name.endswith((".safetensors", ".sft")) and safetensors.is_overwritten(head, file):
         return Contents(doubt="has noise where its header should be")
+    elif name.endswith(".gguf") and gguf.has_traces(head):
+        raise BrokenFile("has a damaged GGUF header")
+    elif needs_header(name) and _TORCH_ZIP.match(head):
+        raise BrokenFile("has a damaged zip header")
+    elif needs_header(name) and file.size == len(head) and _is_text(head):
+        return Contents(is_checked=False, is_text=True, doubt=SHORT_TEXT if _ANSWER.search(head) else None)
     else:
         return Contents(is_checked=False)
     return Contents()
+
+
+def _is_text(content: bytes) -> bool:
+    """A single word, such as `weights`, says nothing unless it is a server's."""
+    says_something = len(content.split()) > 1 or not content.isascii() or _ANSWER.search(content)
+    return bool(says_something and _TEXT.fullmatch(content)) and "\ufffd" not in content.decode(
+        errors="replace"
+    )
 
 
 def begins_like_weights(head: bytes) -> bool:

@@ -16,6 +16,7 @@ ERROR_PAGE = re.compile(
     re.IGNORECASE,
 )
 """What a failed download leaves under the file's name."""
+SHORT_TEXT = "is a short text, such as a server's error, and not weights"
 
 Consumer = Callable[[Buffer], bool]
 """Takes a block, and says whether it wants more."""
@@ -46,6 +47,8 @@ class Contents(Data):
     """What is wrong with it, if that could be meant, or if its name does not say that it is weights."""
     is_checked: bool = True
     """False if it is in no known format."""
+    is_text: bool = False
+    """True if it is a short text, under a name that calls for a header."""
     has_values: bool = True
     """False if its header shows that it has no tensors, or only empty ones."""
 

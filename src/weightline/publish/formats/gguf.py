@@ -21,6 +21,7 @@ _BLOCKS = {
 """By ggml's number for a tensor type: the weights in one block, and its bytes."""
 _UNKNOWN_BLOCK = (8, 1)
 """A newer type takes at least one bit for each weight."""
+_MAX_VERSION = 255
 _MAX_NAME_BYTES = 65_535
 _MAX_DIMENSIONS = 16
 _MAX_NESTING = 8
@@ -33,6 +34,11 @@ def read(file: Reader) -> Contents:
     return Contents(part=(metadata.get(b"split.no") or 0, parts) if parts > 1 else None)
 
 
+def has_traces(head: bytes) -> bool:
+    """Whether it has a header's first key, though its first bytes are wrong."""
+    return b"general.architecture" in head
+
+
 def tensors(file: Reader) -> list[Tensor]:
     return _read_header(file)[1]
 
@@ -42,7 +48,7 @@ def _read_header(file: Reader) -> tuple[dict[bytes, int | None], list[Tensor]]:
     written = file.take(4)
     order: Literal["little", "big"] = "little" if written[0] else "big"
     version = int.from_bytes(written, order)
-    if version == 0:
+    if not 0 < version <= _MAX_VERSION:
         raise _damaged()
     if version > 3:
         return {}, []

@@ -5,6 +5,7 @@ anything. It gives none on files that are not its own. To add a layout, write it
 """
 
 import posixpath
+import re
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -37,6 +38,7 @@ _BY_METADATA = (
     exports.read_mlc,
     exports.read_pairs,
     pretrained.read_damaged_settings,
+    pretrained.read_texts,
     pretrained.read_adapters,
     pretrained.read_models,
     pretrained.read_pipelines,
@@ -45,6 +47,8 @@ _BY_NAMES = (vllm.read, series.read_counted, series.read_numbered)
 """These layouts have no other metadata. They come last, since a file's content outranks its name."""
 _LEAST_BESIDE, _LEAST_BELOW = 1 / 8, 1 / 4
 """The share of a model's size that another form of it has. A head, an adapter or an encoder has less."""
+_CHECKPOINT = re.compile(r"(^|/)(checkpoint|ckpt|(global_)?step|epoch|iter)[-_=]?\d+[^/]*/")
+"""A trainer's folder for a save on the way."""
 
 
 def states_a_layout(path: str) -> bool:
@@ -70,10 +74,26 @@ def read_layouts(listing: Listing) -> list[Verdict]:
 def _is_replaced(absent: Verdict, verdicts: Sequence[Verdict], listing: Listing) -> bool:
     """Conversions and partial downloads keep the description of weights that they have left behind."""
     folder = posixpath.dirname(absent.path)
-    sizes = {path: listing.sizes[path] for path in listing.under(folder) if is_weights(path)}
+    sizes = {path: listing.sizes[path] for path in _of_other_forms(absent.path, listing)}
     beside = {path: size for path, size in sizes.items() if posixpath.dirname(path) == folder}
     if not absent.absent_bytes:
         models = (other for other in verdicts if not (other.findings or other.layout in pretrained.ADAPTERS))
         return any(not beside.keys().isdisjoint(other.files) for other in models)
     enough = absent.absent_bytes
     return sum(beside.values()) >= _LEAST_BESIDE * enough or sum(sizes.values()) >= _LEAST_BELOW * enough
+
+
+def _of_other_forms(description: str, listing: Listing) -> list[str]:
+    """The weights at or below a description, but for earlier saves: checkpoints, and those described alike."""
+    folder, name = posixpath.split(description)
+    below, text = listing.under(folder), listing.texts.get(description)
+    twins = tuple(
+        path.removesuffix(name)
+        for path in below
+        if path != description and path.endswith(f"/{name}") and listing.texts.get(path) == text
+    )
+    return [
+        path
+        for path in below
+        if is_weights(path) and not path.startswith(twins) and not _CHECKPOINT.search(path[len(folder) :])
+    ]

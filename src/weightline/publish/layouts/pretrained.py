@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from weightline.publish.formats import is_description, is_weights
-from weightline.publish.formats.base import ERROR_PAGE
+from weightline.publish.formats.base import ERROR_PAGE, SHORT_TEXT
 from weightline.publish.layouts.base import Finding, Listing, Verdict, beside
 from weightline.records.names import shown
 
@@ -17,6 +17,8 @@ _WEIGHTS = [f"{stem}.safetensors" for stem in ("model", "diffusion_pytorch_model
 _WEIGHTS += ["pytorch_model.bin", "diffusion_pytorch_model.bin", "tf_model.h5", "flax_model.msgpack"]
 _OF_INPUTS = re.compile(r"tokenizer|processor|scheduler|extractor", re.IGNORECASE)
 """In the name of a class or a file that needs no weights."""
+_OF_A_WHOLE_MODEL = re.compile(r"(^|/)(generation_config\.json|\.gitattributes)$")
+"""A model's save or a whole download brings these before the weights, and a tokenizer's never does."""
 _OPTIONAL = ("safety_checker", "feature_extractor")
 SETTINGS = (
     "config.json",
@@ -68,10 +70,24 @@ def read_damaged_settings(listing: Listing) -> Iterator[Verdict]:
         yield Verdict("settings", path, findings=(Finding(path, problem),))
 
 
+def read_texts(listing: Listing) -> Iterator[Verdict]:
+    """Whatever a text says, it cannot be the weights of a model that its neighbours show to be real."""
+    real = [path for path, header in listing.headers.items() if header.is_checked]
+    real += (
+        path for path, model in listing.documents("config.json", _Model) if model and model.architectures
+    )
+    real += (path for path, adapter in listing.documents("adapter_config.json", _Adapter) if adapter)
+    folders = set(map(posixpath.dirname, real))
+    for path, header in listing.headers.items():
+        if header.is_text and not header.doubt and posixpath.dirname(path) in folders:
+            yield Verdict("file", path, findings=(Finding(path, SHORT_TEXT),))
+
+
 def read_models(listing: Listing) -> Iterator[Verdict]:
-    """A tokenizer is often saved with its model's settings, so only settings alone show a lack of weights."""
+    """A tokenizer is often saved with its model's config.json, so those alone show no lack of weights."""
     paths = [*listing.sizes, *listing.left_out]
-    is_bare = all(map(is_description, paths)) and not any(map(_OF_INPUTS.search, paths))
+    is_tokenizer = any(map(_OF_INPUTS.search, paths)) and not any(map(_OF_A_WHOLE_MODEL.search, paths))
+    is_bare = all(map(is_description, paths)) and not is_tokenizer
     for path, model in listing.documents("config.json", _Model):
         weights = [beside(path, name) for name in _WEIGHTS]
         if present := [file for file in weights if file in listing.sizes]:
