@@ -84,7 +84,7 @@ def _is_replaced(absent: Verdict, verdicts: Sequence[Verdict], listing: Listing)
 
 
 def _of_other_forms(description: str, listing: Listing) -> list[str]:
-    """The weights at or below a description, but for earlier saves: checkpoints, and those described alike."""
+    """The weights at or below a description, but for checkpoints and other saves of the same model."""
     folder, name = posixpath.split(description)
     below, text = listing.under(folder), listing.texts.get(description)
     twins = tuple(
