@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -25,11 +25,12 @@ from weightline.policy.sites.places import is_guest
 from weightline.policy.state import Transition
 from weightline.records.commands import Command, EndCustody, Outcome
 from weightline.records.machines import Duty, Machine
+from weightline.records.manifests import FileEntry
 from weightline.records.names import version_of
 from weightline.records.parts import part_names
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Phase, Report
-from weightline.records.versions import Version
+from weightline.records.versions import Damage, Version
 
 WAIT_S = 3.0
 COUNTS_FOR_S = 10.0
@@ -214,11 +215,12 @@ class Departures:
                 del departure.unsettled[name]
 
         try:
-            if risks := await self._risks_beyond_lists(leaving, departure.prover):
-                return risks, None
             # After long reads the origin's first answers are old. Getting them again is quick.
             for _ in range(2):
-                began_at, held = self._monotonic(), self._held_on(leaving)
+                began_at = self._monotonic()
+                if risks := await self._risks_beyond_lists(leaving, departure):
+                    return risks, None
+                held = self._held_on(leaving)
                 departure.unsettled = dict(held)
                 returns = None if self._staying(leaving) else departure.returns
                 verdicts = dict(zip(held, await in_parallel(check, held, VERSIONS_AT_ONCE), strict=True))
@@ -231,8 +233,10 @@ class Departures:
         finally:
             departure.idle_since = self._monotonic()
 
-    async def _risks_beyond_lists(self, leaving: frozenset[str], prover: Prover) -> dict[str, _Verdict]:
-        """Looks at the origin for what no listed copy shows, and no machine that stays has."""
+    async def _risks_beyond_lists(
+        self, leaving: frozenset[str], departure: _Departure
+    ) -> dict[str, _Verdict]:
+        """Reads at the origin what no listed copy shows, and no machine that stays has."""
         state, unlisted = self._catalog.state, self._unlisted_on(leaving)
         has = "does not answer, and may have fetched"
 
@@ -243,14 +247,17 @@ class Departures:
                 return None
             if version.origin_broken:
                 return last_copy_refusal(machine, version, has)
+            departure.unsettled[name] = machine
             try:
-                damage = [] if is_guest(state.sites) else await prover.look(version.manifest.files)
+                damage = await self._damage_at_origin(version, version.manifest.files, departure.prover)
             except WeightlineError as error:
                 message = (
                     f"{machine} {has} the last copy of {name}, and the origin cannot confirm that it has it: "
                     f"{error}; wait, or give the copy up with `weightline declare-dead {machine}`"
                 )
                 raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy") from None
+            finally:
+                del departure.unsettled[name]
             await self._audit.look_into({each.sha256 for each in damage})
             return last_copy_refusal(machine, version, has) if damage else None
 
@@ -283,7 +290,7 @@ class Departures:
             return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy")
         if not files:
             return None
-        prover, patient = departure.prover, bool(version.origin_broken) or name in departure.unconfirmed
+        patient = bool(version.origin_broken) or name in departure.unconfirmed
         if holder := await self._holders.find(version, leaving, patient=patient):
             return holder
         for whole in filter(None, map(self._catalog.state.holdable, self._catalog.state.containing(name))):
@@ -292,10 +299,7 @@ class Departures:
         if version.origin_broken:
             return last_copy_refusal(machine, version)
         try:
-            if is_guest(self._catalog.state.sites):
-                damage = await self._audit.ask_trusted_site(version)
-            else:
-                damage = await prover.look(files) or await prover.damage_in(files)
+            damage = await self._damage_at_origin(version, files, departure.prover)
         except WeightlineError as error:
             departure.unconfirmed.add(name)
             message = (
@@ -307,6 +311,13 @@ class Departures:
             return None
         await self._audit.look_into({each.sha256 for each in damage})
         return last_copy_refusal(machine, version)
+
+    async def _damage_at_origin(
+        self, version: Version, files: Sequence[FileEntry], prover: Prover
+    ) -> list[Damage]:
+        if is_guest(self._catalog.state.sites):
+            return await self._audit.ask_trusted_site(version)
+        return await prover.look(files) or await prover.damage_in(files)
 
     async def _await_handover(self, name: str, leaving: Collection[str]) -> str | None:
         """Waits while a holder is taking over from these machines, and returns one that has."""

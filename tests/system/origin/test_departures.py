@@ -19,7 +19,8 @@ from weightline.records.custody import Custodian, Custody
 from weightline.records.machines import Duty, Enrolment, Inventory
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import CopyWork, Phase
-from weightline.records.versions import Archived, PurgedManifest, Version
+from weightline.records.sites import Site
+from weightline.records.versions import Archived, Damage, PurgedManifest, Version
 
 
 @pytest.fixture
@@ -441,6 +442,22 @@ async def test_a_machine_that_is_not_heard_may_have_fetched_whatever_the_origin_
     origin.holding(WEIGHTS).unlink()
     assert "may have fetched the last copy of m:1" in (await fleet.refusal("m0")).message
     fleet.add("m0")
+    assert await fleet.departures.confirm(["m0"]) == ()
+
+
+async def test_the_origin_is_read_for_what_a_silent_machine_may_have_fetched(origin, fleet):
+    fleet.add("m0", condition="silent")
+    rot(origin.holding(WEIGHTS))
+    assert "may have fetched the last copy of m:1" in (await fleet.refusal("m0")).message
+    assert fleet.damaged("m:1") == ["w"]
+
+
+@pytest.mark.parametrize("answer", [[Damage("w", "0" * 64)], WeightlineError(Code.ORIGIN_UNAVAILABLE, "cut")])
+async def test_a_guest_has_a_trusted_site_read_what_a_silent_machine_may_have_fetched(fleet, answer):
+    fleet.cache.write(Site("guest", own=True, guest=True))
+    fleet.add("m0", condition="silent")
+    fleet.leader.ask_trusted_site = AsyncMock(side_effect=[answer, []])
+    assert "may have fetched the last copy of m:1" in (await fleet.refusal("m0")).message
     assert await fleet.departures.confirm(["m0"]) == ()
 
 
