@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import islice
+from math import inf
 
 from msgspec.structs import replace
 
@@ -37,6 +38,8 @@ class _Wait:
     attempted_s: float
     mark: list[tuple[Phase, int]] | None = None
     attempt_in_line: int | None = None
+    had_room_s: float = -inf
+    """When its machine was last seen at work on it, or with no turn for it."""
     rejections: int = 0
     has_machine: bool = True
     drain_s: float = 0.0
@@ -212,7 +215,13 @@ class Waiting:
                 known_cause = known_cause or PREEMPTING
                 wait.drain_s = max(wait.drain_s, longest_drain_s(cache.state, start))
         stalled_s = cache.working_s - wait.advanced_s
+        if any(work.phase is not Phase.WAITING for work in works) or in_line(holding_of(report, start)):
+            wait.had_room_s = cache.working_s
         if stalled_s < min(NOTE_STALLED_AFTER_S, self._stall_timeout_s):
+            if known_cause and known_cause.cause == "last_copy":
+                # The read of a victim counts as progress, but the start's own fetch has not begun.
+                waited_s = cache.working_s - max(wait.attempted_s, wait.had_room_s)
+                note_delay(cache, start, known_cause, cache.now - waited_s)
             return
         silent = self._liveness.is_silent(start.machine or "")
         message = f"machine {start.machine} made no progress for {stalled_s:.0f} s"

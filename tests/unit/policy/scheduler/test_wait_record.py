@@ -58,3 +58,19 @@ def test_a_start_without_trouble_says_only_where_its_copy_was() -> None:
         ("origin", ()),
         ("peer", ()),
     ]
+
+
+def test_a_wait_for_room_is_named_although_the_read_that_it_waits_for_gets_on() -> None:
+    fleet = Fleet(1)
+    fleet.publish("m:1")
+    [start] = fleet.start("m:1")
+    reading = Reason(Code.STALLED, "it would evict a last copy", "last_copy")
+    for step in range(1, 21):
+        fleet.now += 0.5
+        work = CopyWork("m:1", Phase.WAITING, 0, 1_000_000, reason=reading, proof_bytes=step)
+        held, incarnation = holding(start, Phase.WAITING), fleet.catalog.machines["m0"].incarnation
+        fleet.scheduler.hear(Report("m0", incarnation, 1, 1, fleet.revision, (held,), (work,)), fleet.now)
+        fleet.commit()
+    fleet.run(2)
+    [delay] = fleet.latest(start).delays
+    assert delay.reason == reading and 7 <= delay.until - delay.since <= 10
