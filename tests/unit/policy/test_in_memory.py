@@ -394,3 +394,13 @@ def test_a_purge_removes_what_a_crash_has_left_of_a_delta_or_a_backing(folder):
     purge(cluster, 1)
     cluster.run(2)
     assert f"staging/{folder}/head" not in disk.files()
+
+
+def test_a_release_that_is_served_with_no_base_is_written_in_place_of_an_idle_copy():
+    cluster, _ = serving_with_no_base()
+    cluster.run(5)
+    cluster.start("cold:1", "m0")
+    cluster.run(5)
+    cluster.origin_is_away = True
+    assert cluster.state.inventories["m0"].outlasts_reboot("hot:1")
+    assert is_made_after_a_reboot(cluster, "hot:1")

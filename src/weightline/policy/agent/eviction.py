@@ -63,9 +63,8 @@ class Evictor:
         if is_backing(version) and version in self._usage.copies:
             # A release that is withdrawn or lost has no lease of its own, and needs its backing most.
             release = self._usage.copies.get(backed_by(version))
-            return not (release and release.stage is Stage.LISTED) or self.is_kept(release.version, needs)
-        of_start = version in needs.pinned or version in needs.awaited
-        return of_start or self.is_kept(version, needs) or version in self.beneath_kept
+            return not (release and release.stage is Stage.LISTED) or self.has_lease(release.version, needs)
+        return needs.is_for_a_start(version) or self.is_kept(version, needs) or version in self.beneath_kept
 
     def is_kept(self, version: str, needs: Needs) -> bool:
         return version in self._leases.versions or version in needs.wants.protect
@@ -155,9 +154,6 @@ class Evictor:
     def evict_ripe(self, eviction: Eviction, needs: Needs, now: float) -> Room:
         """Evicts the part whose confirmations would lapse while others are awaited, and returns its room."""
         ripe = eviction.where(lambda version: needs.guided and self._last_copies.is_ripe(version, now))
-        if self._last_copies.may_be_refused(self._usage.at_stake(eviction)):
-            # A mark does not lapse, and the room may never be enough.
-            ripe = ripe.where(lambda version: not self._leases.is_evictable(version, now))
         # One that is wanted here would take its room again at once.
         ripe = ripe.where(lambda version: version not in needs.ahead)
         unripe = [v for v in self._usage.at_stake(ripe) if not self._last_copies.may_go(v, now)]

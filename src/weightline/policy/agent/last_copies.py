@@ -103,6 +103,8 @@ class LastCopies:
         """The versions for which an eviction waits, and since when."""
         self._pressed: set[str] = set()
         """Those that have been asked for since the last `settle`."""
+        self._once_confirmed: set[str] = set()
+        """Those that the origin has confirmed since any eviction began to wait, even if that has lapsed."""
         self._looking: set[str] = set()
         """Those for which a look at the origin is going well."""
         self._ahead: str | None = None
@@ -128,6 +130,8 @@ class LastCopies:
                 check.news, check.furthest = news, furthest
             return
         check.news, check.answered_at = news, now
+        if not news.called_off:
+            (self._once_confirmed.add if check.confirmed else self._once_confirmed.discard)(news.version)
         if news.called_off:
             del self._checks[news.version]
         elif news.lost:
@@ -215,9 +219,11 @@ class LastCopies:
         return self.may_go(version, now) and now >= self._checks[version].lapses_at - CONFIRMED_FOR_S / 2
 
     def may_be_refused(self, versions: Iterable[str]) -> bool:
-        """Whether any of them rests on the origin, which has yet to show that it has its files."""
-        checks = (self._checks.get(v) for v in versions if v in self._checks or v in self._leases.orders.sole)
-        return not all(check and (check.confirmed or isinstance(check.news, Confirming)) for check in checks)
+        """Whether any of them rests on the origin, which has not confirmed it since the wait began."""
+        resting = (v for v in versions if v in self._checks or v in self._leases.orders.sole)
+        return not all(
+            v in self._once_confirmed or (v in self._checks and self._checks[v].confirmed) for v in resting
+        )
 
     def late(self, now: float) -> list[str]:
         return [version for version, check in self._checks.items() if check.is_late(now)]
@@ -308,6 +314,8 @@ class LastCopies:
         pressed, self._pressed = self._pressed, set()
         self._pressing = {version: since for version, since in self._pressing.items() if version in pressed}
         self._looking &= pressed
+        if not pressed:
+            self._once_confirmed.clear()
         by_age = sorted(self._checks.items(), key=lambda item: item[1].asked_at)
         in_line = [version for version, check in by_age if check.confirmed or check.answered_at == inf]
         for version in () if pressed else in_line[1:]:

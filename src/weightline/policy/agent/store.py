@@ -510,7 +510,10 @@ class Store:
         if eviction := self.evictor.plan(newcomers, needs, urgent, lack, now):
             doubtful = self.usage.at_stake(eviction)
             if unconfirmed := self.last_copies.unconfirmed(doubtful, now):
-                freed = self.evictor.evict_ripe(eviction.sparing(self.usage.linked_by(newcomers)), needs, now)
+                freed = Room()
+                if not self.last_copies.may_be_refused(doubtful):
+                    going = eviction.sparing(self.usage.linked_by(newcomers))
+                    freed = self.evictor.evict_ripe(going, needs, now)
                 for attempt in attempts:
                     if attempt.lack:
                         attempt.lack, attempt.freed = attempt.lack.minus(freed), attempt.freed.plus(freed)

@@ -202,8 +202,9 @@ def test_victims_that_are_confirmed_one_after_another_all_go(asked):
     scene.cache(*(manifest_of(f"small{n}:1", **{f"w{n}": 90 * MB}) for n in range(10)))
     scene.agent.look_elsewhere = asked.append
     start = scene.queue(manifest_of("large:1", large=900 * MB))
-    for _ in range(10):
-        answer(scene, asked.pop(0))
+    for _ in range(2 * 10):  # None goes until each has been confirmed once.
+        if asked:
+            answer(scene, asked.pop(0))
         pass_time(scene, 3)
     assert scene.phase(start) is Phase.PINNED
 
@@ -319,7 +320,6 @@ def test_another_last_copy_is_asked_about_beside_a_read_that_crawls(scene, asked
     assert asked == ["old:1", *others]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a marked copy waits only for the quick look")
 def test_a_marked_copy_stays_if_the_read_of_the_other_victim_finds_rot(scene):
     scene.custody = CustodyOrders(evictable=("newer:1",))
     scene.queue(manifest_of("huge:1", huge=900 * MB))
@@ -328,3 +328,14 @@ def test_a_marked_copy_stays_if_the_read_of_the_other_victim_finds_rot(scene):
     scene.agent.tell(events.Confirming("old:1", MB, 0))
     answer(scene, "old:1", lost=("old",))
     assert scene.inventory == ("newer:1", "old:1")
+
+
+def test_so_does_a_copy_whose_own_read_has_ended(scene, asked):
+    start = scene.queue(manifest_of("huge:1", huge=900 * MB))
+    pass_time(scene, 1)
+    answer(scene, "newer:1")
+    for step in range(1, 5):
+        scene.agent.tell(events.Confirming("old:1", step * 50 * MB))
+        pass_time(scene, 2)
+    answer(scene, "old:1", lost=("old",))
+    assert (scene.phase(start), scene.inventory) == (Phase.REJECTED, ("newer:1", "old:1"))
