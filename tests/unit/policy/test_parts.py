@@ -114,6 +114,18 @@ def test_warming_keeps_each_part_on_machines_of_its_own_and_none_on_an_old_agent
     assert cluster.state.count_copies("big:1") == 2
 
 
+def test_one_machine_gathers_the_parts_of_a_version_that_an_old_agent_waits_for():
+    cluster = fleet(4)
+    cluster.nodes["m3"].spec = replace(cluster.nodes["m3"].spec, level=2)
+    cluster.restart("m3")
+    cluster.run(1)
+    run_once(cluster)
+    cluster.nodes["m3"].is_hung = True  # Its fetch has no source.
+    ask(cluster, machines=1, machine="m3")
+    cluster.run(3)
+    assert cluster.holders("big:1") in (["m0"], ["m1"], ["m2"])
+
+
 def test_other_ranks_copies_do_not_let_the_last_of_a_part_go():
     cluster = fleet(5, cap_bytes=500 * MB)
     cluster.cache(NAMES[0], "m0", "m1", "m2", "m3")
