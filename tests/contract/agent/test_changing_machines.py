@@ -62,7 +62,7 @@ def test_an_unreadable_process_vouches_for_no_stranger_on_the_port(monkeypatch, 
         listdir = os.listdir
 
         def refusing(path: str) -> list[str]:
-            if path == f"/proc/{server.pid}/fd":
+            if path.startswith(f"/proc/{server.pid}/fd"):
                 raise PermissionError(path)
             return listdir(path)
 
@@ -71,6 +71,26 @@ def test_an_unreadable_process_vouches_for_no_stranger_on_the_port(monkeypatch, 
         failure = probe._check_owner(0)
     server.communicate(b"\n")
     assert (failure is not None) == (holder == "a stranger")
+
+
+def test_nor_for_a_stranger_that_is_as_unreadable(monkeypatch):
+    waiting, listdir = [sys.executable, "-c", "input()"], os.listdir
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        stranger = subprocess.Popen(waiting, stdin=subprocess.PIPE, pass_fds=[listener.fileno()])
+        probe = probes.Probe(ports.ServerNetwork("127.0.0.1", False), listener.getsockname()[1], None)
+    server = subprocess.Popen(waiting, stdin=subprocess.PIPE)
+
+    def refusing(path: str) -> list[str]:
+        if path in (f"/proc/{server.pid}/fd", f"/proc/{stranger.pid}/fd"):
+            raise PermissionError(path)
+        return listdir(path)
+
+    monkeypatch.setattr(os, "listdir", refusing)
+    monkeypatch.setattr(probes, "descendants", lambda parent: [parent])
+    failures = [probe._check_owner(each.pid) for each in (server, stranger)]
+    for each in (server, stranger):
+        each.communicate(b"\n")
+    assert [failure is not None for failure in failures] == [True, False]
 
 
 def test_an_import_reads_each_file_of_the_right_size_once_and_shows_no_progress_for_it(tmp_path, monkeypatch):

@@ -3,8 +3,10 @@
 import asyncio
 import errno
 import os
+import socket
 import time
 from contextlib import suppress
+from itertools import islice
 from typing import NamedTuple
 
 from weightline.agent.launcher import sockets
@@ -91,7 +93,7 @@ class Probe:
         If so, nobody else can have the port.
         """
         with suppress(OSError):
-            return self._own_socket is not None and os.readlink(self._own_socket[0]) == self._own_socket[1]
+            return self._own_socket is not None and _held_by(self._own_socket[0]) == self._own_socket[1]
         return False
 
     def _check_owner(self, parent: int) -> Failure | None:
@@ -117,14 +119,39 @@ class Probe:
 
 
 def _descriptors(pid: int) -> list[tuple[str, str]] | None:
-    """The path of each under /proc, and what it holds. None if the agent may not look."""
-    found = []
-    try:
-        for path in (f"/proc/{pid}/fd/{number}" for number in os.listdir(f"/proc/{pid}/fd")):
-            with suppress(FileNotFoundError):
-                found.append((path, os.readlink(path)))
-    except PermissionError:
-        return None
-    except (FileNotFoundError, ProcessLookupError):
-        pass
-    return found
+    """The path of each under /proc, and what it holds. None if the agent may not look.
+
+    A process that is not dumpable closes `fd` to an ordinary user, but not `fdinfo` to its namespace's owner.
+    """
+    for folder in (f"/proc/{pid}/fd", f"/proc/{pid}/fdinfo"):
+        found = []
+        try:
+            for path in (f"{folder}/{number}" for number in os.listdir(folder)):
+                with suppress(FileNotFoundError):
+                    found.append((path, _held_by(path)))
+        except PermissionError:
+            continue
+        except (FileNotFoundError, ProcessLookupError):
+            pass
+        return found
+    return None
+
+
+def _held_by(path: str) -> str:
+    """A socket is named as under /proc/PID/fd. Raises OSError."""
+    if "/fdinfo/" not in path:
+        return os.readlink(path)
+    mount, inode = _mount_and_inode(path)
+    with socket.socket(socket.AF_UNIX) as own:
+        is_socket = mount == _mount_and_inode(f"/proc/self/fdinfo/{own.fileno()}")[0]
+    return f"socket:[{inode}]" if is_socket else ""
+
+
+def _mount_and_inode(path: str) -> tuple[str, str]:
+    with open(path) as lines:
+        fields = {
+            name: value.strip() for name, _, value in (line.partition(":") for line in islice(lines, 4))
+        }
+    if "ino" not in fields:
+        raise PermissionError(errno.EACCES, "Linux shows no inode there before 5.14")
+    return fields["mnt_id"], fields["ino"]
