@@ -1,9 +1,12 @@
 """Servers go on without the catalog, and the catalog takes them as they are when it is back."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from random import Random
+from urllib.request import urlopen
 
+import pytest
 import tomli_w
 
 from tests.support.agent.launcher import marked
@@ -62,6 +65,29 @@ def test_no_prestart_opens_a_port_that_routers_use_before_it_has_weights(up, tmp
         assert len(engine.notes(folder, "start")) == 1
         cluster.fault("heal", "m0")
         eventually(lambda: client.get_start(first.id).state is State.FAILED)
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="its hooks need the port that routers hold"
+)
+def test_a_replica_that_is_launched_again_answers_nobody_before_it_has_its_attachments(up, tmp_path):
+    runtime = engine.runtime(folder := tmp_path / "engine")
+    (file := tmp_path / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": {"engine": runtime}}))
+    cluster = up(machines=1, controllers=1, runtimes=str(file))
+    for version in ("m:1", "lora:1"):
+        publish(cluster, version)
+    with cluster.client() as client:
+        client.wait_for_deployment(client.scale("chat", "m:1", 1, runtime="engine"))
+        client.attach("chat", "sql", "lora:1")
+        (first,) = eventually(lambda: client.endpoints("chat", attached="sql"))
+        run_replicas(cluster, "m:1")
+        cluster.fault("cut", "m0")
+        eventually(lambda: client.get_start(first.id).reason)
+    (folder / "hold-attach").touch()
+    marked("WEIGHTLINE_START_ID", first.id)[0].kill()
+    eventually(lambda: engine.notes(folder, "attach")[1:])
+    with suppress(OSError), urlopen(f"http://{first.endpoint}/ask/sql", timeout=30) as answer:
+        pytest.fail(f"it answered {answer.read()}")
 
 
 def test_after_a_power_cut_no_read_shows_a_dead_replica_as_well(up):
