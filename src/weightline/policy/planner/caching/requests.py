@@ -154,7 +154,7 @@ class Requests:
         return (version in self.in_force and self._steer_count(version, now)) or on_machines or is_gathered
 
     def _gather(self, version: VersionState, now: float) -> bool:
-        """Holders of parts cannot feed an agent that knows no parts, so another machine gathers them for it."""
+        """Holders of parts cannot feed an agent that knows no parts, so another gathers them for it."""
         fleet, heard = self._fleet, without(self._fleet.alive, self._fleet.silent)
         if not (version.parts and version.fetches and version.startable) or version.holders & heard:
             return False
