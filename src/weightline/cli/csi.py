@@ -106,7 +106,7 @@ def node_agent(
     gateway = gateway_of(node, gateway_annotation, saved_gateway) if gateway_annotation else "off"
     given |= machine.gateway_settings(gateway)
     drop_useless(Credentials(home / "credentials"), ca_file, name)
-    settings = machine.prepare(home, given, host, port, join, enrol=partial(enrol, ca_file))
+    settings = machine.prepare(home, given, host, port, join, enrol=partial(enrol, ca_file, host))
     keep_renewing(lambda: machine.renew(home), REFUSED)
     try:
         run(settings, path)

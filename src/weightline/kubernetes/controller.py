@@ -6,6 +6,7 @@ a volume that was lost comes back with the present ones.
 
 import tarfile
 import tomllib
+from contextlib import suppress
 from pathlib import Path, PurePosixPath
 from urllib.parse import urlsplit
 
@@ -31,8 +32,12 @@ def unpack(archive: Path, host: str, volume: Path) -> Path:
     folder = _folder_for(host, files, archive)
     own = {path.relative_to(folder): data for path, data in files.items() if folder in path.parents}
     home = volume / "controller"
-    is_new = own.pop(_FOUNDING_RIGHT, None) is not None and not (home / CONFIG_NAME).exists()
-    if is_new and _take_founding_right(f"{host.partition('.')[0]}-founded"):
+    mark = f"{host.partition('.')[0]}-founded"
+    if own.pop(_FOUNDING_RIGHT, None) is None:
+        # The chart knows members by their marks, so one that was added later leaves one too.
+        with suppress(WeightlineError):
+            _take_founding_right(mark)
+    elif not (home / CONFIG_NAME).exists() and _take_founding_right(mark):
         write_secret(home / _FOUNDING_RIGHT, b"", durable=True)
     for path, data in own.items():
         write_secret(home / path, data, durable=True)

@@ -26,7 +26,7 @@ from weightline.common import config
 from weightline.common.files import write_secret
 from weightline.install.joining import renew_at_any
 from weightline.kubernetes.api import kube_config
-from weightline.kubernetes.node import SIGNER
+from weightline.kubernetes.node import HOST_ANNOTATION, SIGNER
 from weightline.net.pki.authority import create_key, signing_request
 from weightline.net.pki.identity import Credentials
 from weightline.protocol.enrolment import Admission
@@ -37,7 +37,7 @@ log = logging.getLogger(__name__)
 FIRST_PAUSE_S, MOST_PAUSE_S = 0.1, 4.0
 
 
-def enrol(ca_file: Path, name: str, credentials: Credentials, urls: Sequence[str]) -> Admission:
+def enrol(ca_file: Path, host: str, name: str, credentials: Credentials, urls: Sequence[str]) -> Admission:
     """Waits for the gate controller. Each try has a new key, since an earlier one may have been revoked."""
     try:
         write_secret(credentials.authority, _read_authority(ca_file))
@@ -49,7 +49,8 @@ def enrol(ca_file: Path, name: str, credentials: Credentials, urls: Sequence[str
         signerName=SIGNER,
         usages=["client auth", "server auth"],
     )
-    request = CertificateSigningRequest(metadata=ObjectMeta(generateName=f"weightline-{name}-"), spec=spec)
+    about = ObjectMeta(generateName=f"weightline-{name}-", annotations={HOST_ANNOTATION: host})
+    request = CertificateSigningRequest(metadata=about, spec=spec)
     try:
         kube = Client(kube_config())
         _await_approval(kube, kube.create(request))

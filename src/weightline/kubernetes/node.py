@@ -8,6 +8,8 @@ from weightline.records.reasons import Code, WeightlineError
 
 SIGNER = "weightline.internal/node"
 """Marks the CertificateSigningRequests with which nodes enrol."""
+HOST_ANNOTATION = "weightline/host"
+"""On such a request, the address of the host that sent it."""
 MAX_LABEL_LENGTH = 63
 OWN_DISK_FILL = 0.95
 SHARED_DISK_FILL = 0.75

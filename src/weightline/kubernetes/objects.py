@@ -30,9 +30,14 @@ class Resources(Struct):
     limits: dict[str, str] | None = None
 
 
+class VolumeMount(Struct):
+    name: str = ""
+
+
 class Container(Struct):
     resources: Resources | None = None
     restartPolicy: str | None = None
+    volumeMounts: list[VolumeMount] | None = None
 
 
 class Volume(Struct):

@@ -25,6 +25,11 @@ ENROLLED_LABEL = "weightline/enrolled"
 """The gate controller puts it on a Node whose name is enrolled. Its value is the UID that the host knew."""
 NOT_READY_TAINT = "weightline/not-ready"
 """A node pool can give it to new Nodes. The gate controller removes it once they can mount."""
+CORDONED_TAINT = "weightline/cordoned"
+"""The gate controller keeps it on the Nodes whose machines are cordoned or draining."""
+_GPUS = re.compile(r".*/gpu")
+_GPU_SHARES = re.compile(r".*/(gpu\.shared|mig-.*|[a-z]px_nps[0-9]+)")
+"""Time slices, MIG devices and AMD's partitions."""
 
 
 def owner_of(pod: Pod) -> Owner:
@@ -39,6 +44,16 @@ def sources_of(pod: Pod) -> dict[str, CSIVolumeSource]:
     """Its Weightline volumes, by name."""
     volumes = pod.spec.volumes or ()
     return {volume.name: volume.csi for volume in volumes if volume.csi and volume.csi.driver == DRIVER}
+
+
+def mounts_a_copy(pod: Pod) -> bool:
+    """The kubelet never asks for a volume that no container mounts."""
+    containers, ours = (*pod.spec.containers, *(pod.spec.initContainers or ())), sources_of(pod)
+    return any(mount.name in ours for each in containers for mount in each.volumeMounts or ())
+
+
+def rank_label_of(pod: Pod) -> str | None:
+    return (pod.metadata.labels or {}).get(WORKER_INDEX_LABEL)
 
 
 def version_in(attributes: Mapping[str, str]) -> str:
@@ -62,10 +77,7 @@ def copy_in(attributes: Mapping[str, str], pod: Pod) -> str:
     version, rank = version_in(attributes), attributes.get(PART)
     if rank is None:
         return version
-    if (
-        rank.strip() == BY_WORKER_INDEX
-        and (rank := (pod.metadata.labels or {}).get(WORKER_INDEX_LABEL)) is None
-    ):
+    if rank.strip() == BY_WORKER_INDEX and (rank := rank_label_of(pod)) is None:
         message = f"`{PART}: {BY_WORKER_INDEX}` needs the label {WORKER_INDEX_LABEL}, which this Pod lacks"
         raise WeightlineError(Code.BAD_REQUEST, message)
     if not re.fullmatch("[0-9]{1,9}", rank.strip()):
@@ -86,7 +98,13 @@ def spec_of(pod: Pod) -> StartSpec | None:
     if not versions:
         return None
     main = versions.pop(next(iter(versions)))
-    spec = StartSpec(version_of(main), gpus_of(pod), with_versions=versions, part=part_of(main))
+    spec = StartSpec(
+        version_of(main),
+        gpus_of(pod),
+        with_versions=versions,
+        part=part_of(main),
+        gpu_shares=gpu_shares_of(pod),
+    )
     try:
         spec.check()
     except WeightlineError:
@@ -95,22 +113,26 @@ def spec_of(pod: Pod) -> StartSpec | None:
     return spec
 
 
-def gpus_of(pod: Pod) -> int:
+def gpus_of(pod: Pod, kind: re.Pattern[str] = _GPUS) -> int:
     """A Pod's GPUs as the Kubernetes scheduler counts them.
 
     Init containers run one at a time, but sidecars stay.
     """
     sidecars = peak = 0
     for container in pod.spec.initContainers or ():
-        peak = max(peak, sidecars + _gpus_for(container))
+        peak = max(peak, sidecars + _gpus_for(container, kind))
         if container.restartPolicy == "Always":
-            sidecars += _gpus_for(container)
-    return min(MAX_GPUS, max(peak, sidecars + sum(map(_gpus_for, pod.spec.containers))))
+            sidecars += _gpus_for(container, kind)
+    return min(MAX_GPUS, max(peak, sidecars + sum(_gpus_for(each, kind) for each in pod.spec.containers)))
 
 
-def count_gpus(resources: Mapping[str, str] | None) -> int:
+def gpu_shares_of(pod: Pod) -> int:
+    return gpus_of(pod, _GPU_SHARES)
+
+
+def count_gpus(resources: Mapping[str, str] | None, kind: re.Pattern[str] = _GPUS) -> int:
     """Counts the GPUs of every vendor: `nvidia.com/gpu`, `amd.com/gpu` and the like."""
-    amounts = (amount for name, amount in (resources or {}).items() if name.endswith("/gpu"))
+    amounts = (amount for name, amount in (resources or {}).items() if kind.fullmatch(name))
     return min(MAX_GPUS, sum(map(_count, amounts)))
 
 
@@ -125,5 +147,5 @@ def _count(amount: str) -> int:
         return MAX_GPUS
 
 
-def _gpus_for(container: Container) -> int:
-    return count_gpus(container.resources.limits if container.resources else None)
+def _gpus_for(container: Container, kind: re.Pattern[str]) -> int:
+    return count_gpus(container.resources.limits if container.resources else None, kind)

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from weightline.records.deployments import Deployment
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec, State
-from weightline.records.teams import OVER_QUOTA, Team, owner_of, team_of
+from weightline.records.teams import OVER_QUOTA, Team, owner_of, owners_of, team_of
 
 
 class Account(NamedTuple):
@@ -42,7 +42,10 @@ class Quotas:
     def start_changed(self, old: Start | None, new: Start | None) -> None:
         if not (old and new and old.spec == new.spec and old.deployment == new.deployment):
             for start, sign in (old, -1), (new, 1):
-                if start:
+                if start and start.owner:
+                    for team in owners_of(start.spec, self._teams):
+                        self._count(start, team, sign)
+                elif start:
                     self._count(start, team_of(start, self._teams), sign)
         if (start := new or old) and start.deployment:
             self.deployment_changed(start.deployment)
@@ -64,7 +67,7 @@ class Quotas:
     def _count(self, start: Start, team: str, sign: int) -> None:
         if (team or start.deployment) and not start.group:
             account = Account(team, start.deployment or "", start.spec.preemptible)
-            if gpus := self.held.pop(account, 0) + sign * (start.spec.gpus or 0):
+            if gpus := self.held.pop(account, 0) + sign * start.spec.charged_gpus:
                 self.held[account] = gpus
 
     def _settle(self) -> None:

@@ -134,10 +134,16 @@ class PodLookupBody(Body):
 
 
 class PodStarts(View):
-    """Starts by the UID of their Pod, and for each one's version or part a sample of its holders."""
+    """Starts by the UID of their Pod, and for each one's version or part a sample of its holders.
+
+    `lacking` has, by UID, the copies that a start's machine has yet to get. `undecided` has the reason for
+    each Pod that got no start because this site cannot tell whether its versions exist.
+    """
 
     starts: dict[str, StartView]
     holders: dict[str, tuple[str, ...]]
+    lacking: dict[str, tuple[str, ...]] = {}
+    undecided: dict[str, Reason] = {}
 
 
 class KubernetesView(View):
@@ -151,7 +157,8 @@ class KubernetesView(View):
     room, and `awaiting_repair` that of each Pod that waits for them to leave, all by UID.
     `with_gpus` lists the UIDs of the Pods on nodes whose starts count GPUs. `wrong_bytes` has, by machine,
     the versions whose copies are known to be wrong, and not merely missing from its store. `needs` has the
-    versions that Pods name, or null until every controller has been upgraded.
+    versions that Pods name, or null until every controller has been upgraded. `cordoned` lists the nodes that
+    are cordoned or draining, and `awaited_at` has the host of each silent node that is not yet dead.
     """
 
     allowed: dict[str, tuple[str, ...]]
@@ -169,3 +176,5 @@ class KubernetesView(View):
     with_gpus: tuple[str, ...] = ()
     wrong_bytes: dict[str, tuple[str, ...]] = {}
     needs: PodNeeds | None = None
+    cordoned: tuple[str, ...] = ()
+    awaited_at: dict[str, str] = {}

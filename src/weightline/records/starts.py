@@ -87,6 +87,13 @@ class StartSpec(Data):
     """The rank whose part of `version` it pins. None is the whole version."""
     team: str = ""
     """That of the token that asked. A deployment's is in its name instead, so ask `teams.team_of`."""
+    gpu_shares: int = 0
+    """A Pod's partitions and time slices of GPUs. Only quotas count them. It needs format 4."""
+
+    @property
+    def charged_gpus(self) -> int:
+        """What it counts for in a quota, on one machine."""
+        return (self.gpus or 0) + self.gpu_shares
 
     @property
     def copy(self) -> str:

@@ -133,6 +133,11 @@ def owner_of(name: str, teams: Container[str]) -> str:
     return prefix if slash and prefix in teams else ""
 
 
+def owners_of(spec: StartSpec, teams: Container[str]) -> list[str]:
+    """The teams that own its versions. A Pod counts against the quota of each."""
+    return list(dict.fromkeys(team for version in spec.versions if (team := owner_of(version, teams))))
+
+
 def claimant_of(start: Start) -> str:
     """A replica is its deployment's team's. Any other start is that of its token, or else of its version."""
     prefix, slash, _ = (start.deployment or start.spec.version).partition("/")
@@ -140,7 +145,9 @@ def claimant_of(start: Start) -> str:
 
 
 def team_of(start: Start, teams: Container[str]) -> str:
-    """Its claimant, if there is such a team."""
+    """Its claimant, if there is such a team. A Pod's is the first that owns one of its versions."""
+    if start.owner and not start.spec.team:
+        return next(iter(owners_of(start.spec, teams)), "")
     return start.spec.team or (claimant if (claimant := claimant_of(start)) in teams else "")
 
 

@@ -184,6 +184,8 @@ def pod_spec(*versions: str, gpus: int = 8, gated: bool = True, **more: Any) -> 
         for i, version in enumerate(versions)
     ]
     container = {"name": "server", "image": "none", "resources": {"limits": {GPU: str(gpus)}}}
+    names = [volume["name"] for volume in more.get("volumes", volumes)]
+    container["volumeMounts"] = [{"name": name, "mountPath": f"/models/{name}"} for name in names]
     return {
         "automountServiceAccountToken": False,
         "terminationGracePeriodSeconds": 0,

@@ -114,6 +114,10 @@ def test_a_controller_names_the_host_that_init_was_not_given(site: Installation,
 def test_the_controllers_cannot_be_made_fewer(site: Installation) -> None:
     eventually(lambda: ready(site) == CONTROLLERS)
     eventually(lambda: kubectl(site, "get", STATEFUL_SET, "--output=jsonpath={.status.readyReplicas}") == "3")
+    check_that_fewer_are_refused(site)
+
+
+def check_that_fewer_are_refused(site: Installation) -> None:
     with pytest.raises(AssertionError, match="do not lower"):
         site.helm("upgrade", "weightline", CHART, "--reuse-values", "--set=controller.replicas=1")
     for verb, option in (("scale", "--replicas=2"), ("patch", '--patch={"spec": {"replicas": 2}}')):
@@ -149,7 +153,10 @@ def test_an_update_takes_no_second_controller_while_one_is_down(site: Installati
     run_pod(site, "updated")
 
 
-def test_the_controllers_can_be_scaled_to_zero(site: Installation) -> None:
+def test_the_controllers_can_be_scaled_to_zero_and_stay_members_while_they_are_down(
+    site: Installation,
+) -> None:
     """Last, since none is left."""
     kubectl(site, "scale", STATEFUL_SET, "--replicas=0")
     eventually(lambda: not site.node.processes("pod-controller"), 90)
+    check_that_fewer_are_refused(site)

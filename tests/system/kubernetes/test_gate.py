@@ -12,7 +12,7 @@ import pytest
 from lightkube import ALL_NS
 from lightkube.resources.core_v1 import Node, Pod
 
-from tests.support.clusters.local import Up, eventually, publish
+from tests.support.clusters.local import Up, eventually, publish, weightline_json
 from tests.support.kubernetes.control_plane import control_plane, node, pod
 from tests.support.kubernetes.gate_scene import Scene, mount
 from tests.support.kubernetes.gates import gate_token, join_kubernetes, pods_socket, running_gates
@@ -122,6 +122,23 @@ def test_cordons_taints_and_other_pods_gpus_rule_nodes_out_until_none_is_left(sc
     assert scene.condition("surplus").reason == "NoRoom"
 
 
+def test_kubernetes_places_no_pod_on_a_cordoned_machine(scene: Scene) -> None:
+    weightline_json("cordon", "m0", cluster=scene.cluster)
+    try:
+        eventually(lambda: scene.kube.get(Node, "m0").spec.taints)
+        scene.kube.create(pod("shy", gated=False, nodeSelector={"kubernetes.io/hostname": "m0"}))
+        scene.shows("shy", "Unschedulable", "PodScheduled")
+    finally:
+        weightline_json("uncordon", "m0", cluster=scene.cluster)
+    assert scene.bound("shy") == "m0"
+
+
+def test_a_pod_that_mounts_none_of_its_volumes_gets_no_start(scene: Scene) -> None:
+    scene.kube.create(pod("idle", "small:1", containers=[{"name": "server", "image": "none"}]))
+    scene.bound("idle")
+    assert not [each for each in scene.client.starts() if each.owner and each.owner.name == "idle"]
+
+
 def test_a_bound_pod_that_has_no_start_still_takes_its_gpus(scene: Scene) -> None:
     scene.kube.create(pod("stuck", "unpublished:1", gpus=3, gated=False, nodeName="m0"))
     eventually(lambda: scene.described()["m0"].gpus == 5)
@@ -189,6 +206,7 @@ def test_the_start_of_a_pod_that_is_deleted_or_fits_nowhere_is_cancelled(scene: 
     scene.shows("deleted", "Fetching")
     scene.kube.delete(Pod, "deleted")
     greedy = {"name": "c", "image": "none", "resources": {"requests": {"cpu": "1000"}}}
+    greedy["volumeMounts"] = [{"name": "v0", "mountPath": "/model"}]
     scene.kube.create(pod("greedy", "small:1", containers=[greedy]))
     scene.shows("greedy", "Unschedulable", "PodScheduled")
     eventually(lambda: {scene.start_of(name).state for name in ("deleted", "greedy")} == {State.STOPPED})

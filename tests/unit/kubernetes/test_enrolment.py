@@ -13,6 +13,7 @@ from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.objects import Node
 from weightline.kubernetes.pods import ENROLLED_LABEL
 from weightline.net.pki.authority import create_key, signing_request
+from weightline.records.pods import KubernetesView
 from weightline.records.reasons import Code, WeightlineError
 
 
@@ -67,3 +68,25 @@ async def test_only_the_first_host_of_a_node_replaces_one_that_answers(
     assert not await enrols("old"), "a Node that enrolled under 0.5.0 has no label"
     set_node("new", labels={ENROLLED_LABEL: "old"})
     assert [await enrols("old"), await enrols("new"), await enrols("new")] == [False, True, False]
+
+
+@pytest.mark.parametrize(
+    ("host", "dead", "replaces"), [("own", False, True), ("other", False, False), ("other", True, True)]
+)
+async def test_another_host_gets_a_silent_machines_name_only_once_that_is_dead(
+    tmp_path: Path, host: str, dead: bool, replaces: bool
+) -> None:
+    calls, cluster = Mock(), Cluster()
+    cluster.set_node(msgspec.convert({"metadata": {"name": "n", "uid": "u"}, "spec": {}}, Node))
+    calls.enrol.side_effect = [WeightlineError(Code.NAME_IN_USE, "another machine is enrolled"), None]
+    calls.read.return_value = Mock(
+        KubernetesView, nodes={"n": None}, silent=("n",), awaited_at={} if dead else {"n": "own"}
+    )
+    pem = b64encode(signing_request("n", create_key(tmp_path / "key")).encode()).decode()
+    extra = {enrolment.NODE_NAME: ["n"], enrolment.NODE_UID: ["u"]}
+    spec = {"request": pem, "signerName": "s", "username": "account", "extra": extra}
+    about = {"name": "r", "uid": "r", "annotations": {"weightline/host": host}}
+    request = CertificateSigningRequest.from_dict({"metadata": about, "spec": spec})
+
+    is_answered = await enrolment.Enrolment(AsyncMock(), calls, cluster, "account")._answer(request, True)
+    assert is_answered == calls.forget.called == replaces

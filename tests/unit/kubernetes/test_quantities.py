@@ -3,10 +3,17 @@
 import pytest
 
 from tests.support.kubernetes.control_plane import GPU, pod
-from weightline.kubernetes.pods import gpus_of
+from weightline.kubernetes.pods import gpus_of, spec_of
 
 
 @pytest.mark.parametrize(("amount", "gpus"), [("2000m", 2), ("1E1", 10), ("1E", 1024), ("1e30", 1024)])
 def test_any_amount_that_the_api_server_accepts_can_be_counted(amount: str, gpus: int) -> None:
     container = {"name": "server", "resources": {"limits": {GPU: amount}}}
     assert gpus_of(pod("p", containers=[container])) == gpus
+
+
+@pytest.mark.parametrize("name", ["nvidia.com/mig-7g.80gb", "nvidia.com/gpu.shared", "amd.com/cpx_nps4"])
+def test_shares_of_gpus_are_counted_apart_from_whole_ones(name: str) -> None:
+    container = {"name": "server", "resources": {"limits": {name: "4", GPU: "1", "cpu": "2"}}}
+    spec = spec_of(pod("p", "m:1", containers=[container]))
+    assert (spec.gpus, spec.gpu_shares) == (1, 4)

@@ -8,6 +8,7 @@ from tests.support.kubernetes.control_plane import pod
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.settings import Settings
 from weightline.kubernetes.gate.steering import Steering
+from weightline.kubernetes.pods import WORKER_INDEX_LABEL
 from weightline.records.pods import PodStarts
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import State
@@ -42,3 +43,14 @@ async def test_the_pause_between_tries_is_not_taken_for_the_catalogs_silence() -
     assert [each["status"]["conditions"][0]["reason"] for each in patches if "status" in each] == [
         "UnknownVersion"
     ]
+
+
+def test_a_pod_that_is_given_its_rank_stops_saying_that_it_lacks_one() -> None:
+    steering, said = Steering(AsyncMock(), Mock(), Cluster(), Settings), []
+    for labels in ({}, {WORKER_INDEX_LABEL: "1"}):
+        worker = pod("p", "m:1")
+        worker.metadata.labels = labels
+        worker.spec.volumes[0].csi.volumeAttributes["part"] = "worker-index"
+        steering.set_pod(worker)
+        said.append("lacks" in str(steering.notices()))
+    assert said == [True, False]

@@ -26,17 +26,30 @@
 {{- end }}
 {{- end }}
 
-{{/* A controller that is ready votes, so it is a member. A count that was raised by mistake can go back. */}}
+{{/* A member is ready, or has left its ConfigMap. A count that was raised by mistake can go back. */}}
 {{- define "weightline.checkCount" -}}
 {{- $name := printf "%s-controller" .Release.Name }}
+{{- $wanted := int .Values.controller.replicas }}
 {{- $installed := lookup "apps/v1" "StatefulSet" .Release.Namespace $name }}
-{{- range $index := untilStep (int .Values.controller.replicas) (dig "spec" "replicas" 0 $installed | int) 1 }}
-{{- range dig "status" "conditions" list (lookup "v1" "Pod" $.Release.Namespace (printf "%s-%d" $name $index)) }}
-{{- if and (eq .type "Ready") (eq .status "True") }}
-{{- fail (printf "%s-%d is a member of the catalog, which cannot shrink; do not lower `controller.replicas`" $name $index) }}
+{{- range $index := untilStep $wanted (dig "spec" "replicas" 0 $installed | max (add1 $wanted) | int) 1 }}
+{{- $pod := printf "%s-%d" $name $index }}
+{{- $isMember := lookup "v1" "ConfigMap" $.Release.Namespace (printf "%s-founded" $pod) }}
+{{- range dig "status" "conditions" list (lookup "v1" "Pod" $.Release.Namespace $pod) }}
+{{- $isMember = or $isMember (and (eq .type "Ready") (eq .status "True")) }}
+{{- end }}
+{{- if $isMember }}
+{{- fail (printf "%s is a member of the catalog, which cannot shrink; do not lower `controller.replicas`" $pod) }}
 {{- end }}
 {{- end }}
 {{- end }}
+
+{{/* The given tolerations, and those of Weightline's own taints, as a JSON list. */}}
+{{- define "weightline.tolerations" -}}
+{{- $all := . }}
+{{- range list "weightline/not-ready" "weightline/cordoned" }}
+{{- $all = append $all (dict "key" . "operator" "Exists") }}
+{{- end }}
+{{- toJson $all }}
 {{- end }}
 
 {{/* The gate controller's settings. A list or a table that was left empty allows nothing. */}}

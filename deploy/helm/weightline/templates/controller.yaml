@@ -61,8 +61,8 @@ spec:
       serviceAccountName: {{ $name }}
       priorityClassName: system-cluster-critical
       nodeSelector: {{ toJson $controller.selector }}
-      # No node loses this taint until the controllers run.
-      tolerations: {{ append $controller.tolerations (dict "key" "weightline/not-ready" "operator" "Exists") | toJson }}
+      # No node loses Weightline's taints until the controllers run.
+      tolerations: {{ include "weightline.tolerations" $controller.tolerations }}
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       {{- if $controller.spreadOver }}
       affinity:
@@ -203,5 +203,43 @@ metadata:
   name: {{ $name }}-count.{{ .Release.Namespace }}
 spec:
   policyName: {{ $name }}-count.{{ .Release.Namespace }}
+  validationActions: [Deny]
+---
+# The same for members that are down, each of which has left a ConfigMap. `helm rollback` renders no template,
+# so only a policy can refuse it, and only one that it leaves in place.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata:
+  name: {{ $name }}-members.{{ .Release.Namespace }}
+  annotations: {helm.sh/resource-policy: keep}
+spec:
+  paramKind: {apiVersion: v1, kind: ConfigMap}
+  matchConstraints:
+    namespaceSelector:
+      matchLabels: {kubernetes.io/metadata.name: {{ quote .Release.Namespace }}}
+    resourceRules:
+      - apiGroups: [apps]
+        apiVersions: [v1]
+        operations: [UPDATE]
+        resources: [statefulsets, statefulsets/scale]
+        resourceNames: [{{ $name }}]
+  variables:
+    - name: wanted
+      expression: object.spec.?replicas.orValue(0)
+  validations:
+    - expression: >-
+        variables.wanted == 0 || variables.wanted == oldObject.spec.?replicas.orValue(0)
+        || !params.metadata.name.matches("^{{ $name }}-[0-9]{1,9}-founded$")
+        || variables.wanted > int(params.metadata.name.substring({{ len $name | add1 }}).split("-")[0])
+      message: a Weightline catalog cannot shrink, so run all its controllers or none
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata:
+  name: {{ $name }}-members.{{ .Release.Namespace }}
+  annotations: {helm.sh/resource-policy: keep}
+spec:
+  policyName: {{ $name }}-members.{{ .Release.Namespace }}
+  paramRef: {selector: {}, namespace: {{ .Release.Namespace }}, parameterNotFoundAction: Allow}
   validationActions: [Deny]
 {{- end }}

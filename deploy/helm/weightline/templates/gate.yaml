@@ -80,8 +80,8 @@ spec:
       serviceAccountName: {{ $name }}
       priorityClassName: system-cluster-critical
       nodeSelector: {{ toJson $gate.selector }}
-      # It is what removes this taint, so it must run where every node has it.
-      tolerations: {{ append $gate.tolerations (dict "key" "weightline/not-ready" "operator" "Exists") | toJson }}
+      # It is what removes Weightline's taints, so it must run where every node has one.
+      tolerations: {{ include "weightline.tolerations" $gate.tolerations }}
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       topologySpreadConstraints:
         - maxSkew: 1

@@ -1,11 +1,15 @@
 """Calls for the Kubernetes gate controller."""
 
+import asyncio
 import random
 from collections.abc import Iterable
+
+from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.refusals import final_under, refuse_if_used
 from weightline.controller.api.routes import Lane, Routes
+from weightline.net.channel import split_address
 from weightline.net.pki.authority import credential_of, read_signing_request
 from weightline.policy.scheduler.pods import is_steered
 from weightline.records import pods
@@ -19,10 +23,12 @@ from weightline.records.commands import (
 )
 from weightline.records.levels import LEVEL
 from weightline.records.limits import MAX_GPUS
-from weightline.records.names import check_name, copy_name
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.machines import Duty
+from weightline.records.names import check_name, copy_name, version_of
+from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.starts import Start
+from weightline.sites.names import BATCH_WAIT_S
 
 SAMPLED_HOLDERS = 96
 
@@ -49,10 +55,11 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
     }
     heard = (name for name in nodes if presence(name) is not Presence.SILENT)
     reports = list(filter(None, map(api.core.telemetry.reports.get, heard)))
+    silent = tuple(name for name in nodes if presence(name) is Presence.SILENT)
     return pods.KubernetesView(
         allowed=state.pod_access.allowed if confirmed else {},
         nodes=nodes,
-        silent=tuple(name for name in nodes if presence(name) is Presence.SILENT),
+        silent=silent,
         unclaimed=tuple(uid for uid, start in starts.items() if is_steered(start)),
         damaged=tuple(damaged),
         groups={name: group.digest for name, group in state.pod_groups.items()},
@@ -62,9 +69,15 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
         roomless={uid: report.machine for report in reports for uid in report.roomless},
         damaged_on={owner.uid: starts[owner.uid].machine for owner in damaged},
         awaiting_repair={uid: report.machine for report in reports for uid in report.awaiting_repair},
-        with_gpus=tuple(uid for uid, start in starts.items() if start.spec.gpus and not is_steered(start)),
+        with_gpus=tuple(uid for uid, s in starts.items() if s.spec.charged_gpus and not is_steered(s)),
         wrong_bytes={report.machine: report.wrong_bytes for report in reports if report.wrong_bytes},
         needs=state.pod_needs if api.core.catalog.format >= LEVEL else None,
+        cordoned=tuple(name for name in nodes if state.machines[name].duty is not Duty.ACTIVE),
+        awaited_at={
+            name: split_address(state.machines[name].spec.peer_address)[0]
+            for name in silent
+            if not state.machines[name].dead
+        },
     )
 
 
@@ -120,7 +133,9 @@ async def forget_node(api: Api, name: str, key: str | None) -> pods.Described:
 async def steer_pods(api: Api, body: pods.SteerBody, key: str | None) -> pods.PodStarts:
     """Give each gated Pod a start, unless it has one, and cancel the unclaimed starts of `released`."""
     _check_gpus(pod.spec.gpus or 0 for pod in body.pods)
-    return _answer(api, (await api.core.submit(SteerPods(body.pods, body.released), key)).starts)
+    undecided = await _find_undecided(api, body.pods)
+    command = SteerPods(tuple(pod for pod in body.pods if pod.owner.uid not in undecided), body.released)
+    return replace(_answer(api, (await api.core.submit(command, key)).starts), undecided=undecided)
 
 
 @routes("POST /v1/kubernetes/lookups", "gate", Lane.LIST)
@@ -129,6 +144,32 @@ async def look_up_pods(api: Api, body: pods.PodLookupBody) -> pods.PodStarts:
     await api.catch_up()
     starts = await api.read_starts(body.ids)
     return _answer(api, [*starts, *filter(None, map(api.state.start_of_pod.get, body.uids))])
+
+
+async def _find_undecided(api: Api, requests: Iterable[pods.PodRequest]) -> dict[str, Reason]:
+    """The Pods whose versions may be saved in another site. The leader would call those unknown."""
+    refusal = api.state.pod_access.refusal
+    missing = [
+        (pod.owner.uid, version)
+        for pod in requests
+        for version in map(version_of, pod.spec.versions)
+        if version not in api.state.versions and not refusal(pod.owner.namespace, pod.spec.versions)
+    ]
+    versions = list({version for _, version in missing})
+    doubts = dict(zip(versions, await asyncio.gather(*(_doubt(api, each) for each in versions)), strict=True))
+    return {uid: doubt for uid, version in missing if (doubt := doubts[version])}
+
+
+async def _doubt(api: Api, version: str) -> Reason | None:
+    try:
+        async with asyncio.timeout(BATCH_WAIT_S if api.core.names.are_shared else None):
+            await api.core.names.make_known([version])
+    except WeightlineError as error:
+        return error.reason
+    except TimeoutError:
+        message = f"{version} is new to this site, which waits for the origin or another site to tell of it"
+        return Reason(Code.ORIGIN_UNAVAILABLE, message)
+    return None
 
 
 def _is_unregistered(api: Api, name: str) -> bool:
@@ -142,9 +183,15 @@ def _check_gpus(counts: Iterable[int]) -> None:
 
 
 def _answer(api: Api, starts: Iterable[Start]) -> pods.PodStarts:
-    views = {start.owner.uid: api.render.start(start) for start in starts if start.owner}
+    of_pod = {start.owner.uid: start for start in starts if start.owner}
+    views = {uid: api.render.start(start) for uid, start in of_pod.items()}
+    lacking = {
+        uid: tuple(each for each in start.spec.versions if start.machine not in api.state.sources(each))
+        for uid, start in of_pod.items()
+        if start.machine
+    }
     holders = {}
     for version in {copy_name(view.version, view.part) for view in views.values()}:
         machines = list(api.state.sources(version))
         holders[version] = tuple(random.sample(machines, min(len(machines), SAMPLED_HOLDERS)))
-    return pods.PodStarts(views, holders)
+    return pods.PodStarts(views, holders, lacking)

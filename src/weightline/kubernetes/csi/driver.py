@@ -82,11 +82,15 @@ class Driver:
                 # A restarted kubelet asks again for its running Pods, which must not depend on the agent.
                 await self._try_to_call(volumes.Mounted(target))
                 return
+            self._progress.forget_refusal(target)
             self._progress.asked(owner)
             try:
+                version_in(context)
                 call = _call_for(target, context, owner, await self._read_pod(owner))
                 await _first_of(self._mount(call), self._fail_once_deleted(owner))
-            except WeightlineError:
+            except WeightlineError as error:
+                if error.reason.code is not Code.NOT_FOUND:
+                    self._progress.refused(target, owner, error.reason)
                 await self._try_to_call(volumes.Release(target))
                 raise
         self._progress.pinned(owner, call.spec.versions)
@@ -94,6 +98,7 @@ class Driver:
     async def unpublish(self, target: str) -> None:
         """Without the agent it still succeeds, and `sweep` releases the pin later."""
         async with self._lock(target):
+            self._progress.forget_refusal(target)
             await asyncio.to_thread(binding.unbind, Path(target))
             self._notes.remove(target)
             await self._try_to_call(volumes.Release(target))
@@ -292,7 +297,6 @@ def _read_context(context: dict[str, str]) -> Owner:
     except KeyError:
         message = f"the kubelet did not name the Pod; set `podInfoOnMount: true` in the CSIDriver {DRIVER}"
         raise WeightlineError(Code.BAD_REQUEST, message) from None
-    version_in(context)
     return owner
 
 

@@ -51,6 +51,7 @@ async def _serve(node: str, agent_socket: Path, kubelet_dir: Path, check_contain
         server.add_insecure_port(f"unix:{endpoint}")
         await server.start()
         tasks.create_task(driver.sweep())
+        tasks.create_task(progress.keep_reminding())
         try:
             raise WeightlineError(Code.BAD_CONFIG, f"the kubelet refused the driver: {await service.refusal}")
         finally:

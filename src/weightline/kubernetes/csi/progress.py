@@ -8,6 +8,7 @@ from lightkube import AsyncClient
 
 from weightline.kubernetes.events import Notice, write_event
 from weightline.protocol.volumes import Waiting
+from weightline.records.reasons import Reason
 from weightline.records.reports import CopyWork, Phase
 from weightline.records.starts import Owner
 from weightline.records.units import format_bytes
@@ -17,6 +18,9 @@ QUIET_S = 2.0
 UPDATE_EVERY_S = 4.0
 """No longer than the driver's patience, so that each time-out makes an event."""
 FORGET_AFTER_S = 300.0
+REMIND_EVERY_S = 1.0
+REMIND_FOR_S = 130.0
+"""The kubelet pauses for up to 122 s after a refusal."""
 
 
 def describe(waiting: Waiting) -> Notice:
@@ -50,6 +54,8 @@ class Progress:
         self._node = node
         self._tasks = tasks
         self._stories: dict[Owner, _Story] = {}
+        self._refusals: dict[str, tuple[Owner, Reason, float]] = {}
+        """By target, with the time of each."""
 
     def asked(self, pod: Owner) -> _Story:
         """The wait counts from the call, since the first word of a hung agent is a time-out."""
@@ -66,6 +72,23 @@ class Progress:
         if now >= story.due_at:
             story.due_at = now + UPDATE_EVERY_S
             self._tell(pod, story, describe(waiting))
+
+    def refused(self, target: str, pod: Owner, reason: Reason) -> None:
+        self._refusals[target] = pod, reason, time.monotonic()
+
+    def forget_refusal(self, target: str) -> None:
+        self._refusals.pop(target, None)
+
+    async def keep_reminding(self) -> None:
+        """Repeats each refusal until the kubelet asks again, which it does ever more seldom."""
+        while True:
+            await asyncio.sleep(REMIND_EVERY_S)
+            now = time.monotonic()
+            for target, (pod, reason, at) in list(self._refusals.items()):
+                if now - at > REMIND_FOR_S:
+                    del self._refusals[target]
+                elif pod not in self._stories or now >= self._stories[pod].due_at:
+                    self.waiting(pod, Waiting(reason=reason))
 
     def pinned(self, pod: Owner, versions: tuple[str, ...]) -> None:
         if (story := self._stories.pop(pod, None)) and story.counts:

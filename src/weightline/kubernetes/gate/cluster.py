@@ -9,7 +9,7 @@ from weightline.kubernetes import objects
 from weightline.kubernetes.gate.constraints import Constraints, NodeFacts
 from weightline.kubernetes.gate.needs import NamedVersions
 from weightline.kubernetes.node import machine_name
-from weightline.kubernetes.pods import count_gpus, gpus_of, has_ended, owner_of, sources_of
+from weightline.kubernetes.pods import count_gpus, gpu_shares_of, gpus_of, has_ended, mounts_a_copy, owner_of
 from weightline.records.machines import Node
 from weightline.records.pods import PodGroup
 
@@ -118,8 +118,8 @@ class Cluster:
         uid, phase = owner_of(pod).uid, pod.status.phase if pod.status else None
         if not pod.spec.nodeName or has_ended(pod):
             return self.remove_pod(uid)
-        if uid not in self._bound and (gpus := gpus_of(pod)):
-            ours = bool(sources_of(pod))
+        if uid not in self._bound and ((gpus := gpus_of(pod)) or gpu_shares_of(pod)):
+            ours = mounts_a_copy(pod)
             self._bound[uid] = _Bound(pod.spec.nodeName, gpus, ours)
             self._count(self._bound[uid], 1)
             if ours:

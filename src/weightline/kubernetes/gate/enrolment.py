@@ -18,7 +18,7 @@ from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes import objects
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.watching import follow
-from weightline.kubernetes.node import SIGNER, machine_name
+from weightline.kubernetes.node import HOST_ANNOTATION, SIGNER, machine_name
 from weightline.kubernetes.pods import ENROLLED_LABEL
 from weightline.net.pki.authority import read_signing_request
 from weightline.records.machines import Node
@@ -124,7 +124,8 @@ class Enrolment:
             (uid,) = (request.spec.extra or {}).get(NODE_UID) or [""]
             # Only the label shows that the name is enrolled for an older Node.
             is_first = uid == facts.uid != facts.labels.get(ENROLLED_LABEL, uid)
-            await asyncio.to_thread(self._take_name, name, pem, is_first and self._has_waited(request))
+            host = None if is_first else _host_of(request)
+            await asyncio.to_thread(self._take_name, name, pem, host, is_first and self._has_waited(request))
             await self._mark_as_enrolled(node, uid)
         except WeightlineError as error:
             if error.reason.code not in _FINAL:
@@ -144,13 +145,15 @@ class Enrolment:
         now = time.monotonic()
         return now - self._seen_at.get(request.metadata.uid, now) >= REPLACE_AFTER_S
 
-    def _take_name(self, name: str, signing_request: str, even_if_it_answers: bool) -> None:
+    def _take_name(self, name: str, signing_request: str, host: str | None, even_if_it_answers: bool) -> None:
         """A node that has lost its key, or a new Node of an old name, replaces the silent machine."""
         try:
             self._calls.enrol(name, signing_request)
         except WeightlineError as error:
             if error.reason.code is not Code.NAME_IN_USE:
                 raise
+            if host:
+                self._refuse_other_host(name, host)
             if even_if_it_answers:
                 self._calls.describe_nodes({name: Node(deleted=True)})
             try:
@@ -158,6 +161,19 @@ class Enrolment:
             except WeightlineError as refusal:
                 raise (error if refusal.reason.code is Code.UNKNOWN_MACHINE else refusal) from None
             self._calls.enrol(name, signing_request)
+
+    def _refuse_other_host(self, name: str, host: str) -> None:
+        """Silence shows that a key is lost only on its own host. Any other waits for the machine's death."""
+        view = self._calls.read()
+        if name in view.nodes and name not in view.silent:
+            raise WeightlineError(Code.CONFLICT, f"machine {name} still answers")
+        if (own := view.awaited_at.get(name, host)) != host:
+            raise WeightlineError(Code.CONFLICT, f"machine {name} may yet come back at {own}")
+
+
+def _host_of(request: Request) -> str | None:
+    assert request.metadata
+    return (request.metadata.annotations or {}).get(HOST_ANNOTATION)
 
 
 def _age(request: Request) -> tuple[object, bool]:

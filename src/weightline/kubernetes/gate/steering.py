@@ -20,7 +20,7 @@ from weightline.kubernetes.gate.settings import Settings
 from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.gate.verdicts import Verdict
 from weightline.kubernetes.objects import Pod
-from weightline.kubernetes.pods import GATE, has_ended, owner_of, spec_of
+from weightline.kubernetes.pods import GATE, has_ended, mounts_a_copy, owner_of, rank_label_of, spec_of
 from weightline.records.names import copy_name
 from weightline.records.pods import AWAITS_REPAIR, MAX_PODS_A_CALL, PodRequest, PodStarts
 from weightline.records.reasons import Code, WeightlineError
@@ -72,6 +72,9 @@ class _Gated:
     def waiting(self) -> bool:
         return self.request is not None and not self.lifted
 
+    def pause(self, now: float) -> None:
+        self.ask_at, self.pause_s = now + self.pause_s, min(MOST_PAUSE_S, 2 * self.pause_s)
+
 
 class Steering:
     """Finds each gated Pod a node, and lifts its gate.
@@ -113,7 +116,7 @@ class Steering:
             self._released.discard(uid)
         if GATE not in gates:
             self._gated.pop(uid, None)
-        elif uid in self._gated and self._gated[uid].pod.spec == pod.spec:
+        elif uid in self._gated and _asks_alike(self._gated[uid].pod, pod):
             self._gated[uid].pod = pod
         elif not (uid in self._gated and self._gated[uid].lifted):
             self._gated[uid] = self._examined(pod, gates)
@@ -178,6 +181,8 @@ class Steering:
             return _Gated(pod, verdict=verdicts.refusal(error.reason))
         if spec is None:
             return _Gated(pod, verdict=Verdict(True, "NoVolume", "the Pod has no Weightline volume"))
+        if not mounts_a_copy(pod):
+            return _Gated(pod, verdict=Verdict(True, "NoVolume", "no container mounts a Weightline volume"))
         if others := [gate for gate in gates if gate != GATE]:
             # A queue such as Kueue may hold it for hours, and may yet change its selectors.
             return _Gated(pod, verdict=Verdict(False, "OtherGates", f"waiting for {', '.join(others)} first"))
@@ -252,12 +257,18 @@ class Steering:
                     failed = start.reason and start.reason.cause == AWAITS_REPAIR
                     gated.refused_by = start.machine if failed else None
                 gated.barred = start.reason is not None and start.reason.code in _BARRED
-                gated.verdict = verdicts.verdict_on(start, lead_s)
+                gated.verdict = verdicts.verdict_on(
+                    start, lead_s, answer.lacking.get(gated.request.owner.uid, ())
+                )
                 gated.holders = answer.holders.get(copy_name(start.version, start.part), ())
                 if gated.verdict.machine:
                     gated.start_id = start.id
                 else:
-                    gated.ask_at, gated.pause_s = now + gated.pause_s, min(MOST_PAUSE_S, 2 * gated.pause_s)
+                    gated.pause(now)
+                self._patch_soon(gated)
+            elif doubt := answer.undecided.get(gated.request.owner.uid):
+                gated.verdict = verdicts.refusal(doubt)
+                gated.pause(now)
                 self._patch_soon(gated)
 
     def _is_stranded(self, request: PodRequest, start: StartView) -> bool:
@@ -321,6 +332,10 @@ class Steering:
         (group,) = spec.labels
         others = (m for m in gated.holders if m != chosen and self._cluster.fits(m, group, spec.gpus or 0))
         return [chosen, *islice(others, PREFERRED_HOLDERS - 1)]
+
+
+def _asks_alike(before: Pod, after: Pod) -> bool:
+    return before.spec == after.spec and rank_label_of(before) == rank_label_of(after)
 
 
 def _is_urgent(gated: _Gated) -> bool:

@@ -18,7 +18,14 @@ from weightline.kubernetes.gate.constraints import NodeFacts
 from weightline.kubernetes.gate.evictions import Evictions
 from weightline.kubernetes.gate.settings import Settings
 from weightline.kubernetes.gate.steering import Steering
-from weightline.kubernetes.pods import ENROLLED_LABEL, MACHINE_LABEL, NOT_READY_TAINT, has_ended, owner_of
+from weightline.kubernetes.pods import (
+    CORDONED_TAINT,
+    ENROLLED_LABEL,
+    MACHINE_LABEL,
+    NOT_READY_TAINT,
+    has_ended,
+    owner_of,
+)
 from weightline.records.machines import Node
 from weightline.records.pods import MAX_PODS_A_CALL, KubernetesView, PodAccess
 from weightline.records.reasons import WeightlineError
@@ -37,6 +44,7 @@ SAME_MACHINE_AFTER_S = 10.0
 FREE_GPUS_AFTER_S = 10.0
 """How long a start must count the GPUs of an unseen Pod before the API server is asked about it."""
 PODS_ASKED_A_PASS = 32
+TAINTS_A_PASS = 50
 
 log = logging.getLogger(__name__)
 
@@ -132,6 +140,7 @@ class Upkeep:
         await self._mark_replaced_nodes(view)
         await self._forget_orphans(view.unregistered)
         await self._free_gpus(view.with_gpus)
+        await self._show_cordons(set(view.cordoned))
         await self._remove_taints(view)
         await self._evictions.evict(view)
 
@@ -176,6 +185,16 @@ class Upkeep:
         patch = [{"op": "test", "path": path, "value": None}, {"op": "add", "path": path, "value": old_uid}]
         await self._kube.patch(objects.Node, node.name, patch, patch_type=PatchType.JSON)
 
+    async def _show_cordons(self, cordoned: set[str]) -> None:
+        """Kubernetes places Pods, so only a taint keeps them off a machine that takes no new starts."""
+        wrong = [
+            (self._taint if name in cordoned else self._untaint, node)
+            for name, node in self._cluster.nodes.items()
+            if (name in cordoned) != any(taint.key == CORDONED_TAINT for taint in node.taints)
+        ]
+        mending = (mend(node, CORDONED_TAINT) for mend, node in wrong[:TAINTS_A_PASS])
+        await asyncio.gather(*(_logging_failure("change a Node's taints", each) for each in mending))
+
     async def _remove_taints(self, view: KubernetesView) -> None:
         """If a Node has not enrolled, the agent that answers may be an older host's. A new one soon asks."""
         now, before = time.monotonic(), self._tainted_since
@@ -191,7 +210,9 @@ class Upkeep:
                 now - self._tainted_since[node.uid] >= SAME_MACHINE_AFTER_S
                 and not self._is_asking_to_enrol(node.name)
             ):
-                await _logging_failure(f"remove the taint from {node.name}", self._untaint(node))
+                await _logging_failure(
+                    f"remove the taint from {node.name}", self._untaint(node, NOT_READY_TAINT)
+                )
 
     async def _adopt(self, view: KubernetesView, stale: bool = False) -> None:
         """A `stale` view was read while Nodes were being described, so it may lack those changes."""
@@ -248,10 +269,20 @@ class Upkeep:
             self._replaced_at.pop(name, None)
             await _logging_failure(f"forget {name}", asyncio.to_thread(self._calls.forget, name))
 
-    async def _untaint(self, node: NodeFacts) -> None:
-        path = f"/spec/taints/{[taint.key for taint in node.taints].index(NOT_READY_TAINT)}"
+    async def _taint(self, node: NodeFacts, key: str) -> None:
+        path = "/spec/taints"
+        begin: list[dict[str, object]] = [
+            {"op": "test", "path": path, "value": None},
+            {"op": "add", "path": path, "value": []},
+        ]
+        add = {"op": "add", "path": f"{path}/-", "value": {"key": key, "effect": "NoSchedule"}}
+        patch = [add] if node.taints else [*begin, add]
+        await self._kube.patch(objects.Node, node.name, patch, patch_type=PatchType.JSON)
+
+    async def _untaint(self, node: NodeFacts, key: str) -> None:
+        path = f"/spec/taints/{[taint.key for taint in node.taints].index(key)}"
         patch = [
-            {"op": "test", "path": f"{path}/key", "value": NOT_READY_TAINT},
+            {"op": "test", "path": f"{path}/key", "value": key},
             {"op": "remove", "path": path},
         ]
         await self._kube.patch(objects.Node, node.name, patch, patch_type=PatchType.JSON)

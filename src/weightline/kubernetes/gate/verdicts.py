@@ -45,16 +45,19 @@ def lead_s(waiting: int) -> float:
     return min(MOST_LEAD_S, LEAST_LEAD_S + max(0, waiting - BINDINGS_AT_ONCE) / BINDINGS_PER_S)
 
 
-def verdict_on(start: StartView, lead: float) -> Verdict:
+def verdict_on(start: StartView, lead: float, lacking: Sequence[str]) -> Verdict:
+    """`lacking` are the copies that its machine has yet to get, as far as that is known."""
     if start.state not in (State.QUEUED, State.PLACED, State.RUNNING) or start.machine is None:
         return refusal(start.reason or Reason(Code.CONFLICT, f"its start {start.id} was stopped"))
     progress = start.progress
+    every = ", ".join(dict.fromkeys((start.version, *start.with_versions.values())))
+    awaited = ", ".join(lacking) or every
     if not start.fetched or progress is None or progress.phase in (Phase.PINNED, Phase.VERIFYING):
-        return Verdict(True, "CopyPresent", f"{start.version} is on {start.machine}", start.machine)
+        return Verdict(True, "CopyPresent", f"{start.machine} has {every}", start.machine)
     if progress.eta_s is not None and progress.eta_s <= lead and start.reason is None:
-        return Verdict(True, "CopyArriving", f"{start.version} is nearly on {start.machine}", start.machine)
+        return Verdict(True, "CopyArriving", f"{start.machine} nearly has {awaited}", start.machine)
     message = (
-        f"fetching {start.version} to {start.machine}: "
+        f"fetching {awaited} to {start.machine}: "
         f"{format_bytes(progress.done_bytes)} of {format_bytes(progress.total_bytes)}"
     )
     if start.reason:

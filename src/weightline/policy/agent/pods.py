@@ -44,6 +44,10 @@ _DAMAGE = Reason(
 _LOST_IN_A_REBOOT = Reason(
     Code.MACHINE_RESTARTED, "its copy did not outlast its node's restart, so its Pod gets a new start"
 )
+_RANK_CHANGED = Reason(Code.CONFLICT, "the Pod's rank has changed, so its volumes are asked for again")
+_RANK_IS_FIXED = Reason(
+    Code.CONFLICT, "the Pod's rank changed after its first mount; put its label back, or delete the Pod"
+)
 _UNSTOPPABLE = Reason(Code.CONFLICT, "its Pod still has the copy mounted; delete the Pod to end it")
 
 
@@ -113,10 +117,7 @@ class Pods:
                 for pin in event.pins:
                     self._inherit(pin, event)
             case events.VolumeAsked():
-                pod = self._pods.setdefault(event.owner.uid, Pod(event.owner, event.spec))
-                pod.direct_io = event.direct_io
-                pod.targets.add(event.target)
-                pod.asking.add(event.target)
+                self._ask(event)
             case events.VolumeMounted():
                 for pod in self._with_target(event.target):
                     if pod.granted:
@@ -192,6 +193,8 @@ class Pods:
         if not hold.start.claimed:
             return False
         pod = self._pod_of(hold)
+        if pod and not set(pod.spec.versions) <= set(hold.pin.versions):
+            return True
         hold.deadline = inf if pod and not pod.granted else min(hold.deadline, now + ABANDON_AFTER_S)
         return now >= hold.deadline
 
@@ -275,6 +278,22 @@ class Pods:
         if pod.setback and not any(hold.phase is Phase.PINNED for hold in claimed):
             return pod.setback
         return _UNRECORDED
+
+    def _ask(self, event: events.VolumeAsked) -> None:
+        """A label gives a Pod its rank, so its copies may change. They are fixed by its first mount."""
+        known = self._pods.get(event.owner.uid)
+        if known and set(known.spec.versions) != set(event.spec.versions):
+            if known.granted and known.has_mount:
+                self._actions_due.add(AnswerVolume(event.target, _RANK_IS_FIXED))
+                return
+            known.asking.discard(event.target)
+            for target in sorted(known.asking):
+                self._actions_due.add(AnswerVolume(target, _RANK_CHANGED))
+            self._release(known, set(known.targets))
+        pod = self._pods.setdefault(event.owner.uid, Pod(event.owner, event.spec))
+        pod.direct_io = event.direct_io
+        pod.targets.add(event.target)
+        pod.asking.add(event.target)
 
     def _setbacks(self) -> list[tuple[str, Reason]]:
         return [(uid, pod.setback) for uid, pod in self._pods.items() if pod.asking and pod.setback]

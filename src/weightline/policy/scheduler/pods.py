@@ -14,10 +14,12 @@ from weightline.policy.scheduler.versions import refuse_under_consent
 from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ClaimPod, DescribeNodes
 from weightline.records.levels import LEVEL, require_format
-from weightline.records.machines import Machine, Node
+from weightline.records.limits import MAX_GPUS
+from weightline.records.machines import Duty, Machine, Node
 from weightline.records.pods import POD_RUNTIME, PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
+from weightline.records.teams import owners_of
 
 
 class Pods:
@@ -31,7 +33,9 @@ class Pods:
     def steer(self, request: PodRequest) -> Start:
         """The Pod's live start, a new one on the best node, or a refused one."""
         if known := self._cache.state.start_of_pod.get(request.owner.uid):
-            return known
+            if not is_steered(known) or known.spec.versions == request.spec.versions:
+                return known
+            self._starts.stop(known)  # The Pod's rank has changed.
         try:
             spec = self._accepted(request)
             self._check_quota(spec)
@@ -51,11 +55,11 @@ class Pods:
         for start in filter(None, map(self._cache.state.start_of_pod.get, uids)):
             if is_steered(start):
                 self._starts.stop(start)
-            elif start.spec.gpus:
-                self._cache.write(replace(start, spec=replace(start.spec, gpus=0)))
+            elif start.spec.charged_gpus:
+                self._cache.write(replace(start, spec=replace(start.spec, gpus=0, gpu_shares=0)))
 
     def claim(self, command: ClaimPod) -> Start:
-        """Kubernetes has bound the Pod, so the machine's duty and free GPUs are not considered."""
+        """Kubernetes has bound the Pod, so neither a cordon nor the machine's free GPUs are considered."""
         cache, request = self._cache, command.pod
         (machine,) = cache.machines((command.machine,))
         if not machine.spec.kubernetes:
@@ -72,6 +76,9 @@ class Pods:
         if machine.spec.level < spec.level:
             message = f"the agent of {machine.name} is too old to mount a part; upgrade it"
             raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished")
+        if machine.duty is Duty.DRAINING:
+            message = f"machine {machine.name} is drained; delete this Pod, or run `weightline uncordon`"
+            raise WeightlineError(Code.CONFLICT, message)
         if known is None:
             self._check_quota(spec)
             self._planner.requested(spec, 1, cache.now)
@@ -122,8 +129,10 @@ class Pods:
                 self._cache.end(start, State.FAILED, reason)
 
     def _check_quota(self, spec: StartSpec) -> None:
-        if reason := self._starts.within_quota(spec, 1)[1]:
-            raise WeightlineError.of(reason)
+        charged = replace(spec, gpus=spec.charged_gpus)
+        for team in owners_of(spec, self._cache.state.teams):
+            if reason := self._starts.within_quota(replace(charged, team=team), 1)[1]:
+                raise WeightlineError.of(reason)
 
     def _accepted(self, request: PodRequest) -> StartSpec:
         spec = _as_pod(request.spec)
@@ -136,7 +145,9 @@ class Pods:
         if reason:
             raise WeightlineError.of(reason)
         refuse_under_consent(self._cache, spec)
-        return spec
+        team = next(iter(owners_of(spec, self._cache.state.teams)), "")
+        shares = max(0, min(MAX_GPUS, request.spec.gpu_shares)) if self._cache.format >= LEVEL else 0
+        return replace(spec, team=team, gpu_shares=shares)
 
 
 def _as_pod(spec: StartSpec) -> StartSpec:

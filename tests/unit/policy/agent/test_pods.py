@@ -323,3 +323,26 @@ def test_a_check_that_fails_ends_no_pin_under_a_mount() -> None:
     (inspect,) = scene.agent.state.handle(events.VolumeAsked("pod/1", start.owner, start.spec), scene.now)
     scene.agent.tell(events.InspectionFailed(inspect.job, "no memory"))
     assert (scene.phase(name), scene.agent.volume_answers["pod/1"].message) == (Phase.READY, "no memory")
+
+
+def test_a_waiting_pod_that_asks_for_another_copy_is_granted_only_that_one() -> None:
+    scene = Scene()
+    ask(scene, "pod", A)
+    first = commit_claim(scene)
+    ask(scene, "pod", B)
+    scene.place(first)
+    scene.wait(5)
+    assert (scene.phase(first), scene.agent.volume_answers) == (Phase.EXITED, {})
+    assert scene.agent.claims[-1].spec.versions == (B.version,)
+    scene.place(commit_claim(scene))
+    scene.settle()
+    assert scene.agent.volume_answers == {"pod/0": None}
+
+
+def test_a_pod_that_has_a_mount_is_refused_a_copy_that_its_pin_lacks() -> None:
+    scene = Scene()
+    name = run_pod(scene, "pod", A)
+    ask(scene, "pod", B, volumes=[1])
+    scene.settle()
+    assert "rank changed" in scene.agent.volume_answers["pod/1"].message
+    assert scene.phase(name) is Phase.READY

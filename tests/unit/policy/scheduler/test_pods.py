@@ -187,6 +187,7 @@ def test_a_drain_moves_steered_starts_and_ends_no_claimed_one() -> None:
     mounted = fleet.mounted("k0", request("a", gpus=1))
     (steered,) = fleet.steer(request("b", gpus=1))
     assert steered.machine == "k0"
+    fleet.claim("k0", request("c", gpus=1))
     fleet.submit(commands.SetDuty(("k0",), Duty.DRAINING))
     later = fleet.mounted("k0", request("c", gpus=1))
     fleet.run(60)
@@ -278,3 +279,51 @@ def test_a_group_neither_gives_nor_takes_a_plain_machines_label():
     fleet.join("late")
     starts = fleet.submit(commands.CreateStarts("key", StartSpec("m:1", labels={"isolated": ""}), 3)).starts
     assert [start.machine for start in starts] == ["labelled", None, None]
+
+
+def test_a_drained_node_takes_no_new_pod_until_it_is_uncordoned() -> None:
+    fleet = Nodes(1)
+    fleet.submit(commands.SetDuty(("k0",), Duty.DRAINING))
+    assert "k0 is drained" in fleet.claim("k0", request("a")).refusal.message
+    fleet.submit(commands.SetDuty(("k0",), Duty.ACTIVE))
+    fleet.mounted("k0", request("a"))
+
+
+def test_a_gated_pod_that_asks_for_other_copies_is_steered_afresh() -> None:
+    fleet = Nodes(1)
+    (first,), (second,) = fleet.steer(request("a", "m:1")), fleet.steer(request("a", "m:2"))
+    assert fleet.latest(first).state is State.STOPPED
+    assert (second.state, second.spec.versions) == (State.QUEUED, ("m:2",))
+
+
+def with_quotas(**quotas: int) -> Nodes:
+    fleet = Nodes(1)
+    fleet.submit(commands.AllowVersions(PodAccess({"team": ("*",)})))
+    for team, gpus in quotas.items():
+        fleet.submit(commands.SetTeam(team, gpus))
+        fleet.publish(f"{team}/m:1")
+    return fleet
+
+
+@pytest.mark.parametrize("first", ["m:1", "rich/m:1"])
+def test_a_pod_counts_against_a_quota_whatever_the_order_of_its_volumes(first: str) -> None:
+    fleet = with_quotas(rich=8, poor=2)
+    fleet.mounted("k0", request("a", first, "poor/m:1", gpus=2))
+    second = request("b", first, "poor/m:1", gpus=2)
+    assert fleet.steer(second)[0].state is State.REFUSED
+    assert fleet.claim("k0", second).refusal.cause == "over_quota"
+
+
+def test_shares_of_gpus_count_against_a_quota_but_need_no_whole_gpu() -> None:
+    fleet = with_quotas(poor=3)
+    fleet.describe(k0=Node("uid", 0))
+    pods = (request(uid, "poor/m:1", gpus=0) for uid in "ab")
+    first, second = fleet.steer(*(replace(pod, spec=replace(pod.spec, gpu_shares=2)) for pod in pods))
+    assert (first.machine, second.reason.cause) == ("k0", "over_quota")
+
+
+def test_a_pod_that_has_left_the_api_gives_its_shares_of_gpus_back() -> None:
+    fleet, pod = with_quotas(poor=3), request("a", "poor/m:1", gpus=0)
+    fleet.mounted("k0", replace(pod, spec=replace(pod.spec, gpu_shares=2)))
+    fleet.submit(commands.SteerPods((), ("a",)))
+    assert fleet.catalog.quotas.used("poor") == 0
