@@ -168,9 +168,8 @@ def _say(view: SiteView, json: bool, text: str) -> None:
 
 def _row(each: SiteView) -> list[object]:
     roles = ["this"] * each.own + ["removed" if each.removed else "guest" if each.guest else "trusted"]
-    round_trip = (
-        f"{each.round_trip_s * 1000:.0f}ms" if each.round_trip_s is not None and not each.own else None
-    )
+    # It is 0 until a new link has been timed.
+    round_trip = f"{each.round_trip_s * 1000:.0f}ms" if each.round_trip_s and not each.own else None
     traffic = map(format_bytes, (each.received_bytes, each.sent_bytes))
     return [
         each.name,

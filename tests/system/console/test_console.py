@@ -175,8 +175,15 @@ def test_a_silent_machines_server_is_not_counted_and_is_then_lost(up):
         cluster.fault("kill", first.machine)
         expect(page.locator("#totals")).to_contain_text("Machines ready1of 2 · 1 silent")
         expect(page.locator("#totals")).to_contain_text("Servers running11 not answering")
+        # A silent machine's GPUs and copies count, as in `status`, but none of its GPUs is free.
+        expect(page.locator("#totals")).to_contain_text(
+            re.compile("GPUs in use100%2 of 2Disks.* in 2 copies")
+        )
         weightline_json("declare-dead", first.machine, cluster=cluster)
+        expect(page.locator("#totals")).to_contain_text(re.compile("GPUs in use100%1 of 1Disks.* in 1 copy"))
         expect(page.locator("#start-list a.start")).to_contain_text([re.compile(f"{first.id}lost")])
+        page.goto(f"{access.api[0]}/console/#machine={first.machine}")
+        expect(page.locator("#machine")).to_contain_text("1 GPU, none available")
 
 
 def test_it_carries_on_from_another_controller_over_https():
@@ -214,6 +221,20 @@ def test_it_says_when_it_is_not_live_and_recovers(cluster, page):
     cluster.fault("restart", "c1", "c2")
     expect(page.locator("#catalog")).to_contain_text("3 of 3 voting")
     expect(page.locator("#notices")).not_to_contain_text("Not live")
+
+
+def test_a_named_token_stays_signed_in_while_the_catalog_is_away_and_across_a_reload(cluster, access):
+    with cluster.client() as client, browser_page() as page:
+        page.goto(f"{access.api[0]}/#token={client.make_token('watcher', 'read').token}")
+        expect(page.locator("#catalog")).to_contain_text("3 of 3 voting")
+        cluster.fault("kill", "c1", "c2")
+        try:
+            expect(page.locator("#notices")).to_contain_text("Not live")
+            page.reload()
+            expect(page.locator("#notices")).to_contain_text("Not live")
+        finally:
+            cluster.fault("restart", "c1", "c2")
+        expect(page.locator("#catalog")).to_contain_text("3 of 3 voting")
 
 
 def test_a_replica_of_several_machines_is_one_row_and_names_its_members(up):

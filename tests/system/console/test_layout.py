@@ -12,9 +12,10 @@ from playwright.sync_api import Page, Route, expect
 
 from tests.support.clusters.console import answer_snapshots, browser_page, made_up_snapshot, needs_chromium
 from tests.support.clusters.local import PATIENCE_S
-from weightline.controller.api.snapshot import BurstRow
+from weightline.controller.api.snapshot import BurstRow, WorkRow
 from weightline.controller.api.waits import Column, Quantiles, Waits
 from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Phase
 
 pytestmark = needs_chromium
 expect.set_options(timeout=PATIENCE_S * 1000)
@@ -34,6 +35,13 @@ START = {
     "next_version": "m:next",
     "attachments": {"sql": {"version": "lora:1", "state": "attached"}},
 }
+OTHERS = [
+    {"why": "has free GPUs", "count": 7, "machines": []},
+    {"why": "is not m0", "count": 1, "machines": []},
+    {"why": "m:1 is retired", "count": 2, "machines": []},
+]
+SITE = {"name": "far", "state": "reachable", "round_trip_s": 0, "sent_to": {}, "received_from": {}}
+SITE |= dict.fromkeys(("machines", "ready_machines", "gpus", "free_gpus", "received_bytes", "sent_bytes"), 1)
 CURVES = """
 window.bends = [];
 const curve = CanvasRenderingContext2D.prototype.quadraticCurveTo;
@@ -53,7 +61,14 @@ def answer(route: Route) -> None:
     body = {
         "waits": Waits(3600, none, {}, {}, [Column(NOW, none, 0)]),
         "starts": {"now": NOW, "more": True, "items": [START | {"id": f"{age}-{at}"} for at in range(50)]},
-        "explanation": {"start": START, "decisions": ["why"] * 30, "seconds": {}, "others": [], "delays": []},
+        "explanation": {
+            "start": START,
+            "decisions": ["why"] * 30,
+            "seconds": {},
+            "others": OTHERS,
+            "delays": [],
+        },
+        "sites": {"items": [SITE]},
     }[url.path.rpartition("/")[2]]
     return route.fulfill(body=msgspec.json.encode(body))
 
@@ -74,6 +89,8 @@ def test_a_start_that_is_tapped_on_a_phone_opens_in_view():
         page.locator("#start-list a.start").nth(20).click()
         for fact in ("Pod shop/chat-0", "Sitefar", "Reloadingto m:next", "sql = lora:1"):
             expect(page.locator("#explanation")).to_contain_text(fact)
+        for why in ("Each of 7 machines has free GPUs", "1 machine is not m0", "2 machines: m:1 is retired"):
+            expect(page.locator("#explanation")).to_contain_text(why)
         expect(page.locator("#start h2")).to_be_in_viewport()
         expect(page.locator("#explanation .name").first).to_be_in_viewport(ratio=1)
         assert page.locator("#explanation a", has_text="gpu-1").count() == 0
@@ -120,3 +137,16 @@ def test_a_fetch_gets_no_estimate_from_its_first_bytes():
     with console(1440, 860, bursts=bursts) as page:
         expect(page.locator("#bursts .item").last).to_contain_text("about 20 s left")
         expect(page.locator("#bursts .item").first).not_to_contain_text("left")
+
+
+def test_the_table_of_sites_has_headings_on_a_phone_and_no_round_trip_before_it_is_timed():
+    with console(390, 720, "view=sites") as page:
+        expect(page.locator("#site-list .titles > :visible")).to_have_text(["Site", "State", "Free GPUs"])
+        expect(page.locator("#site-list a > :nth-child(6)")).to_have_text("–")
+
+
+def test_a_bursts_rate_covers_its_further_versions_and_counts_each_machine_once():
+    work = [WorkRow(version, Phase.FETCHING, 1, 9, 1000, ("origin",)) for version in ("b:1", "l:1", "x:1")]
+    machines = [replace(each, work=work) for each in made_up_snapshot(3, 0).machines]
+    with console(1440, 860, machines=machines, bursts=[BurstRow("b:1", waiting=3, further=["l:1"])]) as page:
+        expect(page.locator("#bursts")).to_contain_text("3 machines fetching · 3 from the origin6 kB/s")

@@ -21,6 +21,7 @@ def test_the_page_and_the_metrics_show_each_sites_health_and_the_flows(up):
         ohio = page.locator("#site-list a", has_text="ohio")
         expect(ohio).to_contain_text("1 of 1")
         expect(page.locator("#site-list a", has_text="paris")).to_contain_text("this site")
+        expect(page.locator("#scope")).to_contain_text("for this site, paris, alone")
 
         publish(lab, "m:1", warm=0)
         with lab.client("ohio") as client:

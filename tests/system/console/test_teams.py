@@ -7,13 +7,14 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.support.clusters.api import Http
-from tests.support.clusters.console import CHROMIUM, browser_page
+from tests.support.clusters.console import CHROMIUM, await_on_map, browser_page
 from tests.support.clusters.local import PATIENCE_S, eventually, publish, weightline, weightline_json
 from tests.support.clusters.sites import await_state, run_in
 from tests.support.publish.deltas import next_release
 from weightline.client import ClusterFile
 
 needs_browser = pytest.mark.skipif(CHROMIUM is None, reason="needs chromium on the PATH")
+OTHERS = "2b5a58"
 expect.set_options(timeout=PATIENCE_S * 1000)
 
 
@@ -103,3 +104,31 @@ def test_the_console_shows_every_team_to_the_operator_and_to_a_team_only_its_own
         for fact in ("Teamsearch", "Sites0", "Withdraft = search/m:1", "Farthest copy", "-1 · preemptible"):
             expect(page.locator("#explanation")).to_contain_text(fact)
         assert "rival" not in page.locator("body").text_content()
+
+
+@needs_browser
+def test_a_team_sees_that_others_use_a_machine_or_a_shared_version_but_nothing_of_theirs(lab):
+    access = ClusterFile.load(lab.layout.cluster_file)
+    publish(lab, "shared:1", warm=0)
+    with lab.client("s0") as admin, browser_page() as page:
+        admin.set_team("idle")
+        token = admin.make_token("idler", "read", team="idle").token
+        shared = run_in(admin, "shared:1", gpus=0)
+        page.goto(f"{access.api[0]}/#version=rival/m:1&machine={shared.machine}&token={token}")
+        expect(page.locator("#holders")).to_have_text("No such version: rival/m:1")
+        expect(page.locator("#machine")).to_contain_text("0 servers · used by others")
+        expect(page.locator("#versions a", has_text="shared:1")).to_contain_text("used by others")
+        page.locator("#version button").click()
+        expect(page.locator("#legend")).to_contain_text(
+            "IdleFetchingVerifying or startingServingUsed by others"
+        )
+        await_on_map(page, OTHERS)
+        assert "search/" not in page.locator("body").text_content()
+
+        page.goto(f"{access.api[0]}/console/#view=starts&start={shared.id}")
+        expect(page.locator("#explanation .warning")).to_be_visible()
+        page.goto(f"{access.api[0]}/console/#token={admin.make_token('seeker', 'read', team='search').token}")
+        page.get_by_role("button", name="Starts").click()
+        expect(page.locator("#start-list")).to_contain_text("search/m:1")
+        page.fill("#search", "team=rival")
+        expect(page.locator("#start-list")).to_contain_text("No start matches")

@@ -126,7 +126,7 @@ def test_counts_and_lists_agree(cluster, page):
         client.update_deployment("chat", version="base:bad", gpus=0, canary=1, min_ready_s=90)
         for words in (
             "canary of 1",
-            "previous base:good",
+            "serving base:good",
             "ready after 90 s",
             "earlier base:bad",
             "given up",

@@ -14,6 +14,7 @@ from weightline.policy.state import CatalogState, Transition
 from weightline.records.base import Data
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Machine
+from weightline.records.names import version_of
 from weightline.records.starts import CopySource, Start, State
 from weightline.records.teams import claimant_of
 from weightline.records.versions import Version
@@ -70,9 +71,19 @@ class StartSummary(Data):
     """When it was refused, failed or lost."""
     team: str = ""
     """The one that has it, or would if there were a team of that name."""
+    further: tuple[str, ...] = ()
+    """Its other versions."""
 
     def text(self) -> str:
-        words = (self.state, self.version, *self.machines, self.deployment, self.pod, self.code)
+        words = (
+            self.state,
+            self.version,
+            *self.further,
+            *self.machines,
+            self.deployment,
+            self.pod,
+            self.code,
+        )
         return " ".join(filter(None, words)).lower()
 
     def has(self, field: str, value: str | None) -> bool:
@@ -89,9 +100,9 @@ class StartSummary(Data):
 
 
 @lru_cache(maxsize=20_000)
-def _shared(machines: tuple[str, ...]) -> tuple[str, ...]:
-    """One object for all the starts that a machine has ever had."""
-    return machines
+def _shared(names: tuple[str, ...]) -> tuple[str, ...]:
+    """One object for all the starts that have ever had these machines, or these further versions."""
+    return names
 
 
 @dataclass
@@ -160,6 +171,9 @@ class StartIndex:
             start.running_at is not None,
             (start.ended_at or start.created_at) if start.state in UNSERVED else None,
             sys.intern(claimant_of(start)),
+            _shared(tuple(map(version_of, further)))
+            if (further := start.spec.with_versions.values())
+            else (),
         )
         if earlier := self._summaries.get(start.name):
             if earlier.state is summary.state and earlier.terms() == summary.terms():

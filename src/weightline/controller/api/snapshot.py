@@ -8,12 +8,15 @@ from itertools import islice, starmap
 
 from msgspec.structs import replace
 
+from weightline.controller.api.attached import count_able, summary
 from weightline.controller.api.bursts import Burst, Bursts
 from weightline.controller.api.context import Api
 from weightline.controller.api.fleet import get_cluster
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.teams import team_views
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
+from weightline.records.attachment_views import AttachmentView
+from weightline.records.attachments import Target
 from weightline.records.deployments import Deployment
 from weightline.records.names import part_of, version_of
 from weightline.records.parts import copy_names
@@ -22,6 +25,7 @@ from weightline.records.reports import CopyWork, Phase
 from weightline.records.starts import Start, State, start_id
 from weightline.records.teams import TeamView
 from weightline.records.views import (
+    AttachmentState,
     Body,
     ClusterView,
     DeploymentView,
@@ -33,6 +37,7 @@ from weightline.records.views import (
 
 MAX_ROWS = 100
 RELEASES_SHOWN = 5
+ATTACHMENTS_SHOWN = 5
 MAX_AGE_S = 2.0
 BURSTS_SHOWN_S = 1800.0
 """How long after its request a burst with failures stays in view."""
@@ -43,7 +48,8 @@ routes = Routes()
 
 
 class SnapshotQuery(Body):
-    version: str | None = None
+    focus: str | None = None
+    """A version. Another team's is no refusal here, but simply does not exist."""
     machine: str | None = None
     filter: str = ""
 
@@ -76,6 +82,8 @@ class MachineRow(View, array_like=True):
     work: list[WorkRow]
     custody: int
     drain_by: float | None = None
+    has_others: bool = False
+    """It has starts that the token may not see."""
 
 
 class VersionRow(View):
@@ -90,6 +98,8 @@ class VersionRow(View):
     """How many of its name's tags are."""
     base: str | None = None
     delta_bytes: int | None = None
+    has_others: bool = False
+    """Starts that the token may not see use it."""
 
 
 class BurstRow(View):
@@ -110,6 +120,10 @@ class BurstRow(View):
     copies: int = 0
     fetches: int = 0
     """While it is being warmed: the whole copies, and the coming ones that `progress` sums."""
+    loading: int = 0
+    """In the place of warming: the replicas that run already, and wait to load it."""
+    further: list[str] = []
+    """The other versions that the waiting replicas need."""
 
 
 class DeploymentRow(View):
@@ -118,6 +132,8 @@ class DeploymentRow(View):
     deployment: DeploymentView
     outgoing: dict[str, int]
     releases: list[ReleaseView] = []
+    attachments: list[AttachmentView] = []
+    """A few of them, and first those that are not attached."""
 
 
 class VersionFocus(View):
@@ -125,6 +141,7 @@ class VersionFocus(View):
     holders: list[str]
     serving: list[str]
     waiting: list[str]
+    exists: bool = True
 
 
 class MachineDetail(View):
@@ -159,6 +176,8 @@ class _Activity:
 
     running: list[Start] = field(default_factory=list)
     waiting: list[Start] = field(default_factory=list)
+    loading: list[Start] = field(default_factory=list)
+    """Launched replicas that are to get it as an attachment, or by a reload."""
     fetches: list[CopyWork] = field(default_factory=list)
 
 
@@ -185,7 +204,7 @@ async def read_snapshot(api: Api, query: SnapshotQuery, viewer: Viewer = WHOLE_F
         deployments=survey.deployments,
         versions=[row for *_, name in heapq.nlargest(MAX_ROWS, ranks) if (row := survey.version(name))],
         matching_versions=len(ranks),
-        focus=survey.focus(query.version) if query.version else None,
+        focus=survey.focus(query.focus) if query.focus else None,
         detail=survey.detail(query.machine) if query.machine else None,
         site=api.render.site,
         teams=heapq.nsmallest(MAX_ROWS, teams, key=lambda team: (-team.used_gpus, team.name)),
@@ -203,6 +222,7 @@ class _Survey:
         self._api, self._viewer = api, viewer
         self._state = api.state
         self._in_doubt: set[str] = set()
+        self._used_by_others: set[str] = set()
         self.activity: defaultdict[str, _Activity] = defaultdict(_Activity)
         self.machines: list[MachineRow] = []
         self.bursts: list[BurstRow] = []
@@ -217,7 +237,7 @@ class _Survey:
         self.deployments = heapq.nsmallest(
             MAX_ROWS, rows, key=lambda row: (row.deployment.settled, row.deployment.name)
         )
-        self.deployments = await collect(map(self.with_releases, self.deployments))
+        self.deployments = [await self.in_detail(row) for row in self.deployments]
         bursts = await self.recent_bursts(settled)
         bursts = heapq.nsmallest(MAX_ROWS, bursts, key=lambda each: (-len(each.waiting), -each.since))
         failures = await self._api.read_starts([burst.last_failure[1] for burst in bursts if burst.failed])
@@ -270,21 +290,29 @@ class _Survey:
             work=work,
             custody=view.custody,
             drain_by=view.drain_by,
+            has_others=view.starts > len(starts),
         )
 
     def starts_on(self, machine: str) -> list[Start]:
         return list(filter(self._viewer.has, self._state.starts_on.get(machine, {}).values()))
 
     def count(self, start: Start) -> None:
-        if start.member or not self._viewer.has(start):
+        if start.member:
             return
-        is_serving = start.is_serving
-        for version in set(map(version_of, start.spec.versions)):
-            if is_serving:
+        bindings = self._state.bindings_on.get(start.name, {}).values()
+        has = {*map(version_of, start.spec.versions), *(each.version for each in bindings if each.is_loaded)}
+        if not self._viewer.has(start):
+            self._used_by_others |= has
+            return
+        for version in has:
+            if start.is_serving:
                 self.activity[version].running.append(start)
             elif start.state in (State.QUEUED, State.PLACED):
                 self.activity[version].waiting.append(start)
-        if start.state is State.RUNNING and not is_serving:
+        coming = {each.version for each in bindings if each.is_arriving}
+        for version in coming.union([version_of(start.next_version)] if start.next_version else ()) - has:
+            self.activity[version].loading.append(start)
+        if start.state is State.RUNNING and not start.is_serving:
             self._in_doubt.add(start.name)
 
     def deployment(self, deployment: Deployment) -> DeploymentRow | None:
@@ -293,10 +321,17 @@ class _Survey:
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
         return DeploymentRow(self._api.render.deployment(deployment), outgoing_versions(deployment, starts))
 
-    def with_releases(self, row: DeploymentRow) -> DeploymentRow:
-        record = self._state.deployments.get(row.deployment.name)
-        releases = self._api.render.releases(record) if record else ()
-        return replace(row, releases=list(islice(releases, RELEASES_SHOWN)))
+    async def in_detail(self, row: DeploymentRow) -> DeploymentRow:
+        state, target = self._state, Target(row.deployment.name)
+        record = state.deployments.get(target.name)
+        releases = list(islice(self._api.render.releases(record) if record else (), RELEASES_SHOWN))
+        able = count_able(state, target)
+        views = await self._api.pacer.collect(
+            summary(state, target, each.alias, able) for each in state.attached_to(target)
+        )
+        await self._api.pacer.yield_turn()
+        views.sort(key=lambda each: (each.state is AttachmentState.ATTACHED, each.name))
+        return replace(row, releases=releases, attachments=views[:ATTACHMENTS_SHOWN])
 
     async def recent_bursts(self, settled: set[str]) -> list[Burst]:
         """A deployment that has `settled` has made its failures good, so its replicas are left out."""
@@ -322,7 +357,8 @@ class _Survey:
 
     async def burst(self, burst: Burst, reasons: dict[str, Reason | None]) -> BurstRow:
         core = self._api.core
-        starts = filter(None, map(self._state.starts.get, burst.waiting))
+        starts = list(filter(None, map(self._state.starts.get, burst.waiting)))
+        needed = {version_of(copy) for start in starts for copy in start.spec.with_versions.values()}
         seen = await self._api.pacer.collect(map(self._api.render.progress, starts))
         steps = [progress for progress, _ in seen if progress]
         return BurstRow(
@@ -339,6 +375,7 @@ class _Survey:
             reason=next((reason for _, reason in seen if reason), None),
             failure=reasons.get(burst.last_failure[1]) if burst.failed else None,
             in_doubt=burst.doubted,
+            further=sorted(filter(self._viewer.may_use, needed - {burst.version})),
         )
 
     def warming(self, version: str) -> BurstRow:
@@ -350,13 +387,14 @@ class _Survey:
             reason=next((fetch.reason for fetch in fetches if fetch.reason), None),
             copies=self._state.count_copies(version),
             fetches=len(fetches),
+            loading=len(self.activity[version].loading),
         )
 
     def rank(self, name: str) -> tuple[int, int, float, str] | None:
         if (version := self._state.versions.get(name)) is None:
             return None
         activity = self.activity.get(name)
-        starts = len(activity.running) + len(activity.waiting) if activity else 0
+        starts = len(activity.running) + len(activity.waiting) + len(activity.loading) if activity else 0
         return starts, self._state.count_copies(name), version.published_at, name
 
     def version(self, name: str) -> VersionRow | None:
@@ -372,17 +410,21 @@ class _Survey:
         running, use = len(self.activity[name].running), self._state.last_uses.get(name)
         used_at, rule = use.at if use and not running else None, self._state.retention.get(version.model)
         row = VersionRow(name, view.bytes, view.copies, running, note, used_at, rule.last if rule else None)
+        row = replace(row, has_others=name in self._used_by_others)
         has_base = view.base and self._viewer.may_use(view.base)
         return replace(row, base=view.base, delta_bytes=view.delta_bytes) if has_base else row
 
     def focus(self, version: str) -> VersionFocus:
-        activity, record = self.activity[version], self._state.versions.get(version)
+        record = self._state.versions.get(version)
+        if not (self._viewer.may_use(version) and (record or version in self._state.taken)):
+            return VersionFocus(version, [], [], [], exists=False)
+        activity = self.activity[version]
         copies = copy_names(record) if record else [version]
         return VersionFocus(
             version=version,
             holders=list({name: None for copy in copies for name in self._state.live_holders(copy)}),
             serving=[machine for start in activity.running for machine in start.machines],
-            waiting=[machine for start in activity.waiting for machine in start.machines],
+            waiting=[machine for start in activity.waiting + activity.loading for machine in start.machines],
         )
 
     def detail(self, name: str) -> MachineDetail | None:

@@ -22,7 +22,7 @@ PAGE_ROWS = 50
 SCAN_BATCH = 500
 MAX_AGE_S = 15.0
 
-_EXACT = ("version", "machine", "deployment", "pod", "code", "team")
+_EXACT = ("machine", "deployment", "pod", "code", "team")
 _SHOWN: dict[str, Collection[State]] = {
     "all": tuple(State),
     "waiting": (State.QUEUED, State.PLACED),
@@ -149,10 +149,12 @@ def _quantiles(waits: list[float]) -> Quantiles:
 def _matching(api: Api, batch: list[tuple[str, StartSummary]], search: str) -> list[tuple[str, StartSummary]]:
     """Those in which every word occurs. A word such as `machine=m1` must be that field's whole value."""
     if search:
-        batch = [(id, _with_present_reason(api, id, start)) for id, start in batch]
+        batch = [(id, _as_of_now(api, id, start)) for id, start in batch]
     for word in search.split():
         name, _, value = word.partition("=")
-        if value and name in _EXACT:
+        if value and name == "version":
+            batch = [(id, start) for id, start in batch if value in (start.version, *start.further)]
+        elif value and name in _EXACT:
             batch = [(id, start) for id, start in batch if start.has(name, value)]
         else:
             part = word.lower()
@@ -160,8 +162,10 @@ def _matching(api: Api, batch: list[tuple[str, StartSummary]], search: str) -> l
     return batch
 
 
-def _with_present_reason(api: Api, id: str, summary: StartSummary) -> StartSummary:
-    """What holds up a waiting start is reported by its machine, and so is not in the index."""
+def _as_of_now(api: Api, id: str, summary: StartSummary) -> StartSummary:
+    """Adds what the index lacks: a start's attachments, and what its machine says holds it up."""
+    if bindings := api.state.bindings_on.get(id):
+        summary = replace(summary, further=(*summary.further, *(each.version for each in bindings.values())))
     if summary.state not in _SHOWN["waiting"] or (start := api.state.starts.get(id)) is None:
         return summary
     reason = api.render.start(start).reason

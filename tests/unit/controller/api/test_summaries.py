@@ -13,6 +13,7 @@ from weightline.controller.api.index import StartIndex
 from weightline.controller.api.paging import Pacer
 from weightline.controller.api.shared_results import SharedResults
 from weightline.controller.api.snapshot import outgoing_versions
+from weightline.policy.state import CatalogState
 from weightline.records.starts import CopySource, Owner, Start, StartSpec, State, start_id
 
 NOW = 1_800_000_000.0
@@ -35,6 +36,7 @@ def api_over(starts):
 
     return SimpleNamespace(
         starts=index,
+        state=CatalogState(),
         find_starts=find_starts,
         read_starts=read_starts,
         remotes=SimpleNamespace(up_to_date=read_starts),

@@ -3,6 +3,8 @@
 const TOKEN_KEY = "weightline.token";
 const SHORTEST_TIMEOUT_MS = 3000;
 const LONGEST_TIMEOUT_MS = 12000;
+// These refuse one call, and say nothing against the token.
+const BEYOND_THE_TEAM = ["not_its_own", "not_for_teams"];
 
 export class SignInNeeded extends Error {}
 export class Refused extends Error {}
@@ -31,7 +33,7 @@ export async function get(path, origin = current, withinMs = LONGEST_TIMEOUT_MS)
     .then(async (response) => [response, await response.json()])
     .catch(() => Promise.reject(new Error(`${new URL(origin).host} does not answer`)));
   if (status === 401) throw new SignInNeeded("The cluster does not accept that token.");
-  if (status === 403) throw new SignInNeeded("That token may not read the cluster. Use a read token.");
+  if (status === 403 && !BEYOND_THE_TEAM.includes(body.reason.cause)) throw new SignInNeeded("That token may not read the cluster. Use a read token.");
   if (!ok) throw new (status < 429 ? Refused : Error)(body.reason.message);
   return body;
 }

@@ -15,7 +15,7 @@ function activity(machine) {
   if (machine.work.length) return working(machine.work[0]);
   if (machine.state !== "ready") return full(OUT_OF_SERVICE[machine.state]);
   if (machine.waiting) return full("starting");
-  return machine.running ? full("running") : full("idle");
+  return full(machine.running ? "running" : machine.has_others ? "other" : "idle");
 }
 
 function versionActivity(focus) {
@@ -28,17 +28,17 @@ function versionActivity(focus) {
     if (waiting.has(machine.name)) return full("starting");
     if (holders.has(machine.name)) return full("copy");
     if (machine.state !== "ready") return full(OUT_OF_SERVICE[machine.state]);
-    return machine.running ? full("other") : full("idle");
+    return full(machine.running || machine.has_others ? "other" : "idle");
   };
 }
 
-export function view(mode, focus) {
-  const { legend, lookOf } = choose(mode, focus);
+export function view(mode, focus, team) {
+  const { legend, lookOf } = choose(mode, focus, team);
   const lost = (machine) => OUT_OF_SERVICE[machine.state] === "trouble";
   return { legend, lookOf: (machine) => (lost(machine) ? full("trouble") : lookOf(machine)) };
 }
 
-function choose(mode, focus) {
+function choose(mode, focus, team) {
   if (mode === "gpus") {
     return {
       legend: [["running", "Share of GPUs in use"], away],
@@ -54,5 +54,5 @@ function choose(mode, focus) {
   const steps = [["fetching", "Fetching"], ["starting", "Verifying or starting"], ["running", "Serving"]];
   return focus
     ? { legend: [...steps, ["copy", "Has a copy"], ["other", "Serving others"], ...troubles], lookOf: versionActivity(focus) }
-    : { legend: [["idle", "Idle"], ...steps, ...troubles], lookOf: activity };
+    : { legend: [["idle", "Idle"], ...steps, ...(team ? [["other", "Used by others"]] : []), ...troubles], lookOf: activity };
 }

@@ -59,7 +59,7 @@ const query = (values) => new URLSearchParams(values);
 const failIn = (id) => (message) => show(byId(id), [el("p.empty.warning", message)]);
 const pollers = [
   new Poller({
-    path: () => `/v1/console?${query({ version: chosen.version, machine: chosen.machine, filter: chosen.filter })}`,
+    path: () => `/v1/console?${query({ focus: chosen.version, machine: chosen.machine, filter: chosen.filter })}`,
     get: controllers.getFromAny,
     accept: acceptSnapshot,
     fail: showNotLive,
@@ -176,8 +176,9 @@ function render() {
   const { machines, focus, detail } = snapshot;
   show(byId("totals"), panels.totals(machines, rates, waits));
   show(byId("team"), snapshot.team ? [el("span.pill", `Team ${snapshot.team}`)] : []);
+  show(byId("scope"), snapshot.site && chosen.view === "sites" ? [el("span", `These figures are for this site, ${snapshot.site}, alone.`)] : []);
   if (chosen.view !== "fleet") return;
-  const { legend, lookOf } = view(chosen.mode, focus);
+  const { legend, lookOf } = view(chosen.mode, focus, snapshot.team);
   const opened = detail && machines.find(({ name }) => name === detail.name);
   byId("no-machines").hidden = machines.length > 0;
   show(byId("legend"), panels.legend(legend));

@@ -6,12 +6,13 @@ import { chosen, startsLink } from "./link.js";
 import { dim, link, marked, name, orElse, phrases, row } from "./parts.js";
 
 const CONTROLLER_COLOURS = { voting: "running", catching_up: "fetching", down: "trouble" };
+const ATTACHMENT_LOOKS = { attached: "span.dim", failed: "span.failure" };
 const WINDOWS = { 900: "15 min", 3600: "hour", 86400: "day", 604800: "7 days" };
 const MOST_HOLDERS = 300;
 // The rate of the first bytes says little about the rest.
 const TIMED_SHARE = 0.02;
 
-const answers = ({ state }) => state !== "silent" && state !== "dead";
+const offersGpus = ({ state }) => state === "ready" || state === "set aside";
 
 function versionLink(version, spec, ...children) {
   const current = version === chosen.version;
@@ -31,14 +32,16 @@ export const transferRate = (machines) =>
   sum(machines, ({ work }) => sum(work, (one) => (one.phase === "fetching" && !one.base ? one.bytes_per_s : 0)));
 
 export function totals(machines, rates, waits) {
-  const heard = machines.filter(answers);
-  const all = (key, among = heard) => sum(among, (machine) => machine[key]);
+  // As in `weightline status`, only dead machines are left out, and only ready ones have free GPUs.
+  const alive = machines.filter(({ state }) => state !== "dead");
+  const all = (key, among = alive) => sum(among, (machine) => machine[key]);
   const inState = (...states) => machines.filter(({ state }) => states.includes(state)).length;
   const parts = (label, figure, note, chart) => [dim(label), el(".figure", figure), el("span.note.dim", note), chart];
   const tile = (...given) => el(".card", ...parts(...given));
   const unready = ["silent", "dead", "set aside", "cordoned", "draining"].map((state) => inState(state) && `${count(inState(state))} ${state}`);
   const [running, doubted, waiting] = ["running", "in_doubt", "waiting"].map((key) => all(key, machines));
   const busy = all("gpus") - all("free_gpus");
+  const unavailable = all("free_gpus") - all("free_gpus", machines.filter(offersGpus));
   const peak = Math.max(1, ...rates);
   const history = el(".history", ...rates.map((rate) => styled(el("span"), { height: `${(100 * rate) / peak}%` })));
   const failed = waits && sum(Object.values(waits.reasons), (starts) => starts);
@@ -51,11 +54,11 @@ export function totals(machines, rates, waits) {
       ...parts(`Failed, last ${span}`, waits ? count(failed) : "–", "refused, failed or lost")),
     tile("Machines ready", count(inState("ready")), phrases(`of ${count(machines.length)}`, ...unready),
       bar(machines.length, [inState("ready"), "running"], [inState("cordoned", "draining"), "held"],
-        [inState("set aside"), "aside"], [machines.length - heard.length, "trouble"])),
+        [inState("set aside"), "aside"], [inState("silent", "dead"), "trouble"])),
     tile("Servers running", count(running), phrases(waiting && `${count(waiting)} on the way`, doubted && `${count(doubted)} not answering`),
       bar(running + waiting + doubted, [running, "running"], [waiting, "fetching"], [doubted, "trouble"])),
-    tile("GPUs in use", percent(busy, all("gpus")), `${count(busy)} of ${count(all("gpus"))}`,
-      bar(all("gpus"), [busy, "running"])),
+    tile("GPUs in use", percent(busy, all("gpus")), phrases(`${count(busy)} of ${count(all("gpus"))}`, unavailable && `${count(unavailable)} more unavailable`),
+      bar(all("gpus"), [busy, "running"], [unavailable, "held"])),
     tile("Disks", percent(all("used_bytes"), all("disk_bytes")),
       `${bytes(all("used_bytes"))} in ${plural(all("copies"), "copy", "copies")}`,
       bar(all("disk_bytes"), [all("used_bytes"), "copy"])),
@@ -64,25 +67,28 @@ export function totals(machines, rates, waits) {
 }
 
 export function bursts(items, machines) {
-  const fetches = machines.flatMap(({ work }) => work).filter(({ phase }) => phase === "fetching");
-  const item = ({ version, ready, in_doubt = 0, waiting, failed, progress, age_s, eta_s, reason, failure, copies = 0, fetches: coming = 0 }) => {
+  const fetches = machines.flatMap(({ name: machine, work }) => work.map((one) => ({ ...one, machine }))).filter(({ phase }) => phase === "fetching");
+  const item = ({ version, ready, in_doubt = 0, waiting, failed, progress, age_s, eta_s, reason, failure, copies = 0, fetches: coming = 0, loading = 0, further = [] }) => {
     const replicas = ready + in_doubt + waiting + failed;
     const ended = replicas > 0 && !waiting;
-    const work = ended ? [] : fetches.filter((one) => one.version === version);
-    const rebuilding = work.filter(({ base }) => base).length;
-    const fromOrigin = work.filter(({ sources }) => sources.includes("origin")).length;
+    const work = ended ? [] : fetches.filter((one) => one.version === version || further.includes(one.version));
+    const machinesWith = (test) => new Set(work.filter(test).map(({ machine }) => machine)).size;
+    const rebuilding = machinesWith(({ base }) => base);
+    const fromOrigin = machinesWith(({ sources }) => sources.includes("origin"));
+    const purpose = loading ? `To be loaded by ${plural(loading, "replica")}` : "Warming ahead";
     const whole = replicas || copies + coming;
     const done = ready + copies + progress;
     // Having all the bytes is not success, so a burst never shows 100% while a replica waits.
     const share = percent(waiting ? Math.min(done, 0.995 * whole) : done, whole);
     const parts = [
       row(name(version), failed ? el("span.failure", `${count(failed)} failed`) : el("span", share)),
+      further.length > 0 && el(".row.dim", name(`with ${further.join(", ")}`)),
       bar(whole, [ready, "running"], [copies, "copy"], [progress, "fetching"], [failed, "trouble"]),
       row(
-        dim(replicas ? `${count(ready)} of ${plural(replicas, "replica")} ready` : `Warming ahead: ${count(copies)} of ${plural(whole, "copy", "copies")}`),
+        dim(replicas ? `${count(ready)} of ${plural(replicas, "replica")} ready` : `${purpose}: ${count(copies)} of ${plural(whole, "copy", "copies")}`),
         dim(phrases(replicas && `${duration(age_s)} ${ended ? "ago" : "so far"}`, eta_s && progress >= TIMED_SHARE * (waiting || coming) && `about ${duration(eta_s)} left`))),
       work.length > 0 && row(
-        dim(phrases(`${plural(work.length, "machine")} fetching`, fromOrigin && `${count(fromOrigin)} from the origin`, rebuilding && `${count(rebuilding)} from a delta`)),
+        dim(phrases(`${plural(machinesWith(Boolean), "machine")} fetching`, fromOrigin && `${count(fromOrigin)} from the origin`, rebuilding && `${count(rebuilding)} from a delta`)),
         dim(`${bytes(sum(work, (one) => one.bytes_per_s))}/s`)),
       reason && el("span.warning", reason.message),
       failure && el("span.failure", failure.message),
@@ -93,11 +99,19 @@ export function bursts(items, machines) {
 }
 
 export function deployments(items) {
-  const earlier = ({ version, previous, served, retired, set_at }) =>
-    el(".row.dim", name(`${previous ? "previous" : "earlier"} ${version}`), dim(phrases(retired && "retired", !served && "given up", set_at && clock(set_at))));
-  const item = ({ deployment: { name: title, version, replicas, counts, serving, up_to_date, halted, reason, ...more }, outgoing, releases = [] }) => {
+  const earlier = ({ version, previous, served, serving, retired, set_at }) =>
+    el(".row.dim", name(`${serving ? "serving" : previous ? "previous" : "earlier"} ${version}`),
+      dim(phrases(serving && plural(serving, "replica"), retired && "retired", !served && "given up", set_at && clock(set_at))));
+  const attachment = ({ name: alias, version, state, attached, wanted, reason }) => [
+    el(".row.dim", name(`${alias} = ${version}`), el(ATTACHMENT_LOOKS[state] ?? "span.warning", `${state} ${count(attached)}/${count(wanted)}`)),
+    reason && el("span.warning", reason.message),
+  ];
+  const item = ({ deployment: { name: title, version, replicas, counts, serving, up_to_date, halted, reason, ...more }, outgoing, releases = [], attachments = [] }) => {
     const { canary, min_ready_s, serving_version, previous_version, priority, preemptible, reloading = 0 } = more;
     const old = serving - up_to_date;
+    // Each version that has replicas is named once, with their count.
+    const others = releases.slice(1).filter((each) => !(each.serving && outgoing[each.version]));
+    const isNamed = (other) => outgoing[other] || others.some((each) => each.version === other);
     const doubted = counts.running - serving - reloading;
     const coming = counts.queued + counts.placed;
     const notes = phrases(halted && "halted", more.machines > 1 && `${more.machines} machines each`, canary && `canary of ${count(canary)}`, min_ready_s > 0 && `ready after ${min_ready_s} s`, old && !canary && `${count(old)} outdated`,
@@ -109,9 +123,10 @@ export function deployments(items) {
       el(".row.dim", name(version)),
       notes ? dim(notes) : null,
       ...Object.entries(outgoing).map(([other, left]) => el(".row.dim", name(`replacing ${other}`), dim(`${count(left)} left`))),
-      serving_version && serving_version !== version && !outgoing[serving_version] && el(".row.dim", name(`serving ${serving_version}`)),
-      previous_version && !releases.some((each) => each.previous) && el(".row.dim", name(`previous ${previous_version}`)),
-      ...releases.slice(1).map(earlier),
+      old > 0 && serving_version && serving_version !== version && !isNamed(serving_version) && el(".row.dim", name(`serving ${serving_version}`)),
+      previous_version && previous_version !== serving_version && !isNamed(previous_version) && el(".row.dim", name(`previous ${previous_version}`)),
+      ...others.map(earlier),
+      ...attachments.flatMap(attachment),
       reason && el("span.warning", reason.message));
   };
   return orElse(items.map(item), "None. Make one with weightline scale.");
@@ -124,6 +139,7 @@ export const teams = (items) => items.map(({ name: team, gpus: quota, used_gpus:
     (quota === null || preemptible > 0) && dim(phrases(quota === null && "no quota", preemptible && `${count(preemptible)} more preemptible`))));
 
 export function holders(focus, machines, faded) {
+  if (focus.exists === false) return orElse([], `No such version: ${focus.version}`);
   const [held, serving] = [new Set(focus.holders), new Set(focus.serving)];
   const found = machines.filter((machine) => held.has(machine.name) && !faded(machine));
   found.sort((a, b) => inOrder(a.name, b.name));
@@ -140,15 +156,15 @@ export function holders(focus, machines, faded) {
 
 export function versions(items, matching) {
   if (!items.length) return orElse([], "No version to show.");
-  const item = ({ version, bytes: size, copies, running, note, last_used_at, retained, base, delta_bytes }) =>
+  const item = ({ version, bytes: size, copies, running, note, last_used_at, retained, base, delta_bytes, has_others }) =>
     versionLink(version, "item.columns",
-      Object.assign(row(name(version), note ? el("span.warning", note) : last_used_at && dim(`used ${duration(Math.max(0, Date.now() / 1000 - last_used_at))} ago`)), {
-        title: phrases(last_used_at && `last used ${new Date(last_used_at * 1000).toLocaleString()}`, retained && `the last ${plural(retained, "tag")} retained`),
+      Object.assign(row(name(version), note ? el("span.warning", note) : has_others ? dim("used by others") : last_used_at && dim(`used ${duration(Math.max(0, Date.now() / 1000 - last_used_at))} ago`)), {
+        title: phrases(!has_others && last_used_at && `last used ${new Date(last_used_at * 1000).toLocaleString()}`, retained && `the last ${plural(retained, "tag")} retained`),
       }),
       dim(bytes(size)), el("span", count(copies)), el("span", count(running)),
       base && el("span.dim.delta", `a delta of ${bytes(delta_bytes)} from ${base}`));
   return [
-    el(".item.columns", ...["Name", "Size", "Copies", "Servers"].map(dim)),
+    el(".item.columns", ...["Name", "Size", "Copies", "Replicas"].map(dim)),
     ...items.map(item),
     ...(matching > items.length ? [el("p.empty", `The busiest ${count(items.length)} of ${count(matching)}. Filter to find others.`)] : []),
   ];
@@ -159,7 +175,8 @@ export function summary(machine) {
     el("span.warning", `${base ? "rebuilding" : phase} ${part == null ? "" : `part ${part} of `}${version}: ${percent(done_bytes, total_bytes)}`, (base || sources.length > 0) && ` from ${base || sources.join(", ")}`);
   return [
     row(name(machine.name), dim(`rack ${machine.rack} · ${machine.state}`)),
-    dim(`${plural(machine.running + machine.in_doubt, "server")} · ${machine.free_gpus} of ${plural(machine.gpus, "GPU")} free`),
+    dim(phrases(plural(machine.running + machine.in_doubt, "server"), machine.has_others && "used by others",
+      offersGpus(machine) ? `${machine.free_gpus} of ${plural(machine.gpus, "GPU")} free` : `${plural(machine.gpus, "GPU")}, none available`)),
     ...(machine.in_doubt ? [el("span.failure", `${plural(machine.in_doubt, "server")} not answering`)] : []),
     dim(`${plural(machine.copies, "copy", "copies")} · ${bytes(machine.used_bytes)} of ${bytes(machine.disk_bytes)}`),
     ...(machine.drain_by ? [dim(`to be empty by ${clock(machine.drain_by)}`)] : []),

@@ -47,7 +47,8 @@ export function table(sites) {
       name(site.region ?? "–"),
       el("span", `${count(site.ready_machines)} of ${count(site.machines)}`),
       el("span", count(site.free_gpus), bar(site.gpus, [site.free_gpus, "running"])),
-      el("span", site.own ? "–" : seconds(site.round_trip_s)),
+      // It is 0 until a new link has been timed.
+      el("span", site.own ? "–" : seconds(site.round_trip_s || null)),
       el("span", bytes(site.received_bytes)),
       el("span", bytes(site.sent_bytes))), current);
   };

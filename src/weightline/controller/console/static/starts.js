@@ -21,6 +21,10 @@ const machineLink = (machine, isHere) => machine && (isHere ? link({ view: "flee
 const doing = ({ phase, base }) => (base ? `rebuilding from ${base}` : phase);
 const reasonText = ({ code, message }) => `${message} [${code}]`;
 
+// Most reasons lack their subject, which is one machine.
+const ruledOut = ({ count: machines, why }) =>
+  /^(has|is|does) /.test(why) ? `${machines > 1 ? "Each of " : ""}${plural(machines, "machine")} ${why}` : `${plural(machines, "machine")}: ${why}`;
+
 export function figures({ overall, reasons }) {
   const figure = (label, value) => el("div", dim(label), el(".figure", value));
   return [
@@ -121,7 +125,7 @@ export function explanation({ start, decisions, seconds: taken, others, delays }
       ...delays.map(({ reason, since, until }) => el("span.warning", `At least ${seconds(until - since)}: ${reasonText(reason)}`))),
     decisions.length > 0 && section("Why it went there", ...decisions.map((text) => el("span", text))),
     others.length > 0 && section("The other machines now",
-      ...others.map((other) => el("span", `${plural(other.count, "machine")}: ${other.why} `,
+      ...others.map((other) => el("span", `${ruledOut(other)} `,
         dim(`(${other.machines.slice(0, 5).join(", ")}${other.count > 5 ? ", …" : ""})`)))),
   ].filter(Boolean);
 }
