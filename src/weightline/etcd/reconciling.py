@@ -84,6 +84,7 @@ def reconcile(
             notice="",
             resumes=None,
             dead_by_operator=False,  # It may have been mended since.
+            uncounted=True,
         )
         if name in forgotten:
             yield Deletion(Machine, name)

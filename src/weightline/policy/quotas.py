@@ -3,10 +3,12 @@
 A start counts from its booking to its end, unless it is preemptible. A deployment is *granted* each replica
 that it gets, and keeps the grant until its count falls. It runs as if its count were what it is or can be
 granted. So the quota is asked only when something grows, and never for a roll or a replacement.
+
+After a restore, a team grows only as far as it could if all GPUs that are still `uncounted` were its own.
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from heapq import nlargest
 from typing import NamedTuple
 
@@ -30,7 +32,9 @@ class Quotas:
         teams: Mapping[str, Team],
         deployments: Mapping[str, Deployment],
         replicas: Mapping[str, Mapping[str, Start]],
+        uncounted: Callable[[], int],
     ) -> None:
+        self.uncounted = uncounted
         self._teams, self._deployments, self._replicas = teams, deployments, replicas
         self.held: dict[Account, int] = {}
         """The GPUs of the live starts that have a team or a deployment."""
@@ -98,9 +102,12 @@ class Quotas:
         quota = self._quota(team, spec)
         if quota is None or count <= 0 or not spec.replica_gpus:
             return count, None
-        fitting = max(0, quota - (self.used(team) if used is None else used)) // spec.replica_gpus
+        left = quota - (self.used(team) if used is None else used)
+        fitting = max(0, left - self.uncounted()) // spec.replica_gpus
         if fitting >= count:
             return count, None
+        if fitting < left // spec.replica_gpus:
+            return fitting, _in_doubt(Code.NO_CAPACITY, team, quota)
         message = (
             f"a replica's {_gpus(spec.replica_gpus)} would take the team {team} beyond its quota of {quota}; "
             "stop some of its work, or make this preemptible"
@@ -150,8 +157,10 @@ class Quotas:
             widths = (each.spec.replica_gpus for each in self._live(known))
             cost = max(cost, sum(nlargest(self.granted(changed), widths)))
         others = used - self._charges.get(changed.name, 0)
-        if quota is None or cost <= max(quota - others, self._cost(known) if known else 0):
+        if quota is None or cost <= max(quota - others - self.uncounted(), self._cost(known) if known else 0):
             return None
+        if cost <= quota - others:
+            return _in_doubt(Code.CONFLICT, team, quota)
         message = (
             f"its replicas would then count for {_gpus(cost)}, and the team {team} has "
             f"{max(0, quota - others)} of its quota of {quota} left for them; lower `replicas` too"
@@ -175,6 +184,14 @@ class Quotas:
 def _widest(deployment: Deployment) -> StartSpec:
     """The good release may stand in for any replica."""
     return max(deployment.spec, deployment.last_good or deployment.spec, key=lambda spec: spec.replica_gpus)
+
+
+def _in_doubt(code: Code, team: str, quota: int) -> Reason:
+    message = (
+        f"this might take the team {team} beyond its quota of {quota}, since some machines have yet to say "
+        "what they run after a restore; wait for them, or `declare-dead` any that is gone"
+    )
+    return Reason(code, message, OVER_QUOTA)
 
 
 def _gpus(count: int) -> str:

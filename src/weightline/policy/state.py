@@ -6,6 +6,7 @@ from typing import Any, TypeVar, cast
 
 from weightline.policy.lineage import Lineage
 from weightline.policy.quotas import Quotas
+from weightline.policy.uncounted import Uncounted
 from weightline.records.anywhere import Dealings, RemoteStart, Split
 from weightline.records.attachments import Attachment, Binding, Target
 from weightline.records.catalog import Change, Deletion, MirroredRecord
@@ -165,7 +166,12 @@ class CatalogState:
         """By the site that was given them."""
         self.start_of_pod: dict[str, Start] = {}
         """By the Pod's UID."""
-        self.quotas = Quotas(self.teams, self.deployments, self.starts_of_deployment)
+        self._uncounted = Uncounted(self.machines)
+        self.quotas = Quotas(self.teams, self.deployments, self.starts_of_deployment, self._uncounted_gpus)
+
+    def _uncounted_gpus(self) -> int:
+        """A machine that was not alive in the backup may be gone for good, so it is awaited only at first."""
+        return self._uncounted.gpus(with_unheard=bool(self.deleted_deployments.unknown_since))
 
     @property
     def pod_access(self) -> PodAccess:
@@ -365,10 +371,11 @@ class CatalogState:
             self.quotas.deployment_changed(change.name)
         elif table is self.teams and not (old and new):
             self.quotas.teams_changed(self.starts)
-        elif table is self.machines and new and new.dead:
-            self._dead.add(change.name)
         elif table is self.machines:
-            self._dead.discard(change.name)
+            (self._dead.add if new and new.dead else self._dead.discard)(change.name)
+            self._uncounted.machine_changed(change.name, new)
+        elif table is self.enrolments:
+            self._uncounted.enrolment_changed(change.name, new)
         return old, new
 
     def _index_start(self, old: Start | None, new: Start | None) -> None:

@@ -123,6 +123,8 @@ class Machine(Data, tag="machine"):
     """The version and the deployment of each server that was lost with `Reprieve.ADOPT`."""
     dead_by_operator: bool = False
     """Of its latest death. Silence alone says nothing of what is on its disk."""
+    uncounted: bool = False
+    """The catalog was restored, and may still lack some of its servers."""
 
     @property
     def stays(self) -> bool:

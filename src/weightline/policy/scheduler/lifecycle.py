@@ -78,6 +78,14 @@ class Lifecycle:
                 and not start.serves_an_outside_server(machine.spec.default_runtime)
             ):
                 self._starts.stop(start, DRAIN_S)
+        self._note_if_counted(machine.name)
+
+    def _note_if_counted(self, name: str) -> None:
+        cache, machine = self._cache, self._cache.state.machines[name]
+        if machine.uncounted and (report := cache.report_of(machine)):
+            servers = {held.start_id for held in report.holdings if held.phase in UP}
+            if servers <= cache.state.starts_on[name].keys() | machine.lost:
+                cache.write(replace(machine, uncounted=False))
 
     def adopt(self, command: AdoptServers) -> None:
         cache = self._cache
@@ -134,6 +142,7 @@ class Lifecycle:
                 count_replica(cache, held.deployment, held)
             if not deleted and was_stopped(cache, found := cache.state.starts[held.start_id]):
                 self._starts.stop(found)
+        self._note_if_counted(machine.name)
 
     def may_place(self, start: Start) -> bool:
         """Whether a start that is pinned can still be launched where it is."""

@@ -73,6 +73,7 @@ class Registrations:
                 process_id=command.process_id,
                 dead_revision=0,
                 set_aside_until=0.0,
+                uncounted=machine.uncounted if known else restored,
             )
         )
 

@@ -134,7 +134,8 @@ class Deployments:
         return bool(freed)
 
     def _note_use(self, team: str) -> int:
-        self._most_used[team] = max(used := self._quotas.used(team), self._most_used.get(team, 0))
+        used = self._quotas.used(team) + self._quotas.uncounted()
+        self._most_used[team] = max(used, self._most_used.get(team, 0))
         return used
 
     def reconcile(self) -> None:

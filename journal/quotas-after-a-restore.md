@@ -1,0 +1,17 @@
+# Quotas after a restore
+
+**The problem.** A restored catalog lacks the starts that began after its backup. Until their machines report, a team's use is too low, and whatever waited for its quota gets in. A tester saw that once with a gated Pod.
+With one simulated machine cut off during the restore, a Pod, a plain start and a new deployment all got in.
+
+**Options.**
+
+- Wait a fixed time, as restored deployments do for 15 s. A machine that is cut off for longer still breaks the promise.
+- Refuse all growth under a quota until every machine has reported. In a fleet of 2,000 some machine is nearly always silent, so every team would stand still for five minutes.
+- Ask the gate controller which Pods are bound. That covers Pods only, and they share their quota with other starts.
+- Count every GPU of each machine that has yet to report against every quota. This was chosen. One silent machine of 8 GPUs stops only the teams that are within 8 GPUs of their quota.
+
+The mark is in each machine's record. The leader's own reports would not do, since a new leader cannot tell a machine that has been silent since the restore from one that fell silent later.
+A report alone does not clear it either, because the adoption follows in a later commit.
+
+**What remains.** A machine that was not alive in the backup has no known size, and may be gone for good, as in a pool that is often scaled in. It counts as wide as the widest other, but only while the leader first waits for
+the fleet. If it reports later than that, its servers are found running and can take a team past its quota.

@@ -1,0 +1,65 @@
+"""After a restore, no team grows past its quota through servers that the catalog has yet to hear of."""
+
+import pytest
+
+from tests.support.policy.scheduling import manifest
+from tests.support.simulation.restores import Restores
+from weightline.records import commands
+from weightline.records.deployments import DeploymentChanges
+from weightline.records.pods import PodAccess, PodRequest
+from weightline.records.starts import Owner, Start, StartSpec, State
+
+
+def start(fleet: Restores, gpus: int, **more: object) -> Start:
+    spec = StartSpec("a:1", gpus, team="t", **more)
+    (made,) = fleet.scheduler.submit(commands.CreateStarts(f"key {fleet.now}", spec, 1), fleet.now).starts
+    fleet.run(2)
+    return made
+
+
+def restored_without_m0(quota: int, in_backup: bool = True) -> Restores:
+    """The team has all 4 GPUs of `m0`, which the backup does not know."""
+    fleet = Restores()
+    fleet.submit(commands.SetTeam("t", quota))
+    fleet.submit(commands.SaveVersion(manifest("t/a:1"), gpus=1, warm=0))
+    backup = fleet.back_up()
+    if not in_backup:
+        backup = [each for each in backup if each.name != "m0" or each in fleet.catalog.enrolments.values()]
+    start(fleet, 4, machine="m0")
+    fleet.cut.add("m0")
+    fleet.restore(backup)
+    fleet.run(2)
+    return fleet
+
+
+@pytest.mark.parametrize("in_backup", [True, False])
+def test_a_gated_pod_waits_for_a_machine_that_may_hold_its_teams_quota(in_backup: bool) -> None:
+    fleet = restored_without_m0(quota=4, in_backup=in_backup)
+    fleet.submit(commands.AllowVersions(PodAccess({"ns": ("*",)})))
+    steering = commands.SteerPods((PodRequest(Owner("ns", "pod", "uid"), StartSpec("t/a:1", 2)),))
+    (refused,) = fleet.scheduler.submit(steering, fleet.now).starts
+    assert refused.reason.cause == "over_quota" and "after a restore" in refused.reason.message
+
+
+def test_a_team_grows_as_far_as_is_safe_and_further_once_all_is_counted() -> None:
+    fleet = restored_without_m0(quota=7)
+    fleet.run(60)
+    assert [start(fleet, 2).state for _ in range(2)] == [State.QUEUED, State.REFUSED]
+    fleet.cut.clear()
+    fleet.run(5)
+    assert fleet.catalog.quotas.used("t") == 6
+    assert [start(fleet, 1).state for _ in range(2)] == [State.QUEUED, State.REFUSED]
+
+
+@pytest.mark.parametrize(("is_gone", "replicas"), [(False, 2), (True, 4)])
+def test_a_new_deployment_gets_what_the_late_machine_leaves_of_the_quota(
+    is_gone: bool, replicas: int
+) -> None:
+    fleet = restored_without_m0(quota=6)
+    changes = DeploymentChanges(version="a:1", replicas=4)
+    assert fleet.submit(commands.ChangeDeployment("t/chat", changes, create=True)) is None
+    fleet.run(60)
+    assert len(fleet.catalog.starts_of_deployment["t/chat"]) == 2
+    fleet.submit(commands.DeclareDead(("m0",))) if is_gone else fleet.cut.clear()
+    fleet.run(5)
+    assert len(fleet.catalog.starts_of_deployment["t/chat"]) == replicas
