@@ -142,7 +142,7 @@ def test_a_fetch_gets_no_estimate_from_its_first_bytes():
 def test_the_table_of_sites_has_headings_on_a_phone_and_no_round_trip_before_it_is_timed():
     with console(390, 720, "view=sites") as page:
         expect(page.locator("#site-list .titles > :visible")).to_have_text(["Site", "State", "Free GPUs"])
-        expect(page.locator("#site-list a > :nth-child(6)")).to_have_text("–")
+        expect(page.locator("#site-list a > :nth-child(6)")).to_have_text("\N{EN DASH}")
 
 
 def test_a_bursts_rate_covers_its_further_versions_and_counts_each_machine_once():
