@@ -31,4 +31,6 @@
 
 A lasting folder for each team was rejected on paper, since it would need a cap and a check for torn entries, which `{cache_dir}` already has.
 
-**What remains.** Teams that use one runtime share the folders that it names, and its script's own folder.
+**A third step** makes `~/.cache/huggingface/modules` private for servers of no team too. A model's own code is copied there under the name of its folder, so two models collide there in plain use. Fetched models and kernels are named by their repository or their source, and do not. Treating every server like a team's was rejected: a server of 0.7.0 that downloads a large model into that cache would then hold it in memory, against `scratch_bytes`.
+
+**What remains.** A hostile server of no team can still change the other caches. Teams that use one runtime share the folders that it names, and its script's own folder.

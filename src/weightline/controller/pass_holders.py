@@ -7,9 +7,12 @@ holder is noted at the origin before it gets a pass.
 import asyncio
 import logging
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from weightline.controller.origin_tokens import COMPARE_EVERY_S, RETRY_S
+from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.layout import TEAMS, scope_key, team_key
 from weightline.origin.passes import (
     SUSPENDED,
     holder_of,
@@ -38,8 +41,24 @@ async def give_pass(core: "Core", token_hash: str, expires_at: float | None) -> 
         return None
     folder_of = named_holders_folder if token_hash in core.catalog.state.tokens else holders_folder
     note = f"{folder_of(core.catalog.cluster)}/{holder}"
-    await together(bucket.put(note, b""), bucket.delete(suspension_key(holder)))
+    team = token.team if (token := core.catalog.state.tokens.get(token_hash)) else ""
+    await together(
+        bucket.put(note, b""),
+        bucket.delete(suspension_key(holder)),
+        note_scope(bucket, holder, team, core.catalog.state.teams),
+    )
     return sealed
+
+
+async def note_scope(bucket: Bucket, holder: str, team: str, teams: Iterable[str]) -> None:
+    """Tells the origin whose the pass is, and which versions are other teams'."""
+    if marks := set(map(team_key, teams if team else ())):
+        await in_parallel(lambda key: bucket.put(key, b""), marks.difference(await bucket.sizes(TEAMS)))
+    with suppress(Gone):
+        if await bucket.get(scope_key(holder)) == team.encode():
+            return
+        await bucket.delete(scope_key(holder))
+    await bucket.put(scope_key(holder), team.encode())
 
 
 async def keep_suspending_lost_holders(core: "Core") -> None:

@@ -27,8 +27,10 @@ class Place(msgspec.Struct):
 class Copies:
     """Looks up and records the objects that hold each file at the origin."""
 
-    def __init__(self, bucket: Bucket) -> None:
+    def __init__(self, bucket: Bucket, may_skim: bool = True) -> None:
+        """A team's pass sees a file only in a listing that names its hash."""
         self._bucket = bucket
+        self._may_skim = may_skim
         self._linked_buckets: dict[tuple[object, ...], Bucket] = {}
         self._links: dict[str, ObjectLink | None] = {}
         self._shared_record = SharedCalls(self.record)
@@ -40,7 +42,7 @@ class Copies:
         """
         wanted = unsettled = sorted(set(hashes))
         listings: list[dict[str, int]] = []
-        if len(wanted) <= _FEW_FILES:
+        if len(wanted) <= _FEW_FILES or not self._may_skim:
             listings = await in_parallel(lambda sha256: self._bucket.sizes(f"{FILES}/{sha256}"), wanted)
             unsettled = [one for one, sizes in zip(wanted, listings, strict=True) if surely and not sizes]
         lanes = [list(lane) for _, lane in groupby(unsettled, key=lambda sha256: int(sha256[0], 16) // 4)]

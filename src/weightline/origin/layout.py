@@ -16,6 +16,8 @@
     fleets/ID/receipts/ each guest's list of trusted sites, as it has signed it
     fleets/ID/names/    the register of that fleet's versions, which shows that a name is free
     hints/HASH          shortcuts for publishers; losing one costs only time
+    scopes/HOLDER       at the own origin, the team of a pass's holder, or nothing if it has none
+    teams/HASH          at the own origin, a team has this name
     witness             an empty object that sorts last, and so shows that a listing is whole
 
 No copy's key is ever used twice. So a delete that arrives late cannot hit a newer upload, and bytes can be
@@ -50,6 +52,8 @@ CATALOGS = f"{FORMAT}/catalogs"
 CONTROLLERS = f"{FORMAT}/controllers"
 FLEETS = f"{FORMAT}/fleets"
 HINTS = f"{FORMAT}/hints"
+SCOPES = f"{FORMAT}/scopes"
+TEAMS = f"{FORMAT}/teams"
 WITNESS = f"{FORMAT}/witness"
 
 ABANDONED_S = 7 * 24 * 3600
@@ -287,6 +291,14 @@ def savers_in(keys: Iterable[str]) -> dict[str, set[str]]:
         if found:
             savers.setdefault(f"{name}.json", set()).add(cluster)
     return savers
+
+
+def scope_key(holder: str) -> str:
+    return f"{SCOPES}/{holder}"
+
+
+def team_key(team: str) -> str:
+    return f"{TEAMS}/{_hashed(team)}"
 
 
 def hint_key(fact: str) -> str:

@@ -50,6 +50,10 @@ def is_of_a_pass(credential: str) -> bool:
     return credential.partition("-")[2].isdecimal()
 
 
+def is_pass(token: str) -> bool:
+    return is_of_a_pass(token.partition(".")[2].partition(".")[0])
+
+
 def holder_in(offered: str, write_tokens: Iterable[str], now: float) -> str | None:
     holder, _, until = (credential_in(offered, write_tokens) or "").partition("-")
     return holder if until.isdecimal() and now < int(until) else None

@@ -23,10 +23,11 @@ from weightline.origin.bucket import PAGE_KEYS, STAND_IN_BUCKET
 from weightline.origin.disk import KEY
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
 from weightline.origin.known_stores import open_store
-from weightline.origin.layout import copy_at, is_data, is_hint
+from weightline.origin.layout import WITNESS, copy_at, is_data, is_hint
 from weightline.origin.machine_tokens import credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
 from weightline.origin.passes import HINT_BYTES, PassRights, holder_in, is_of_a_pass, suspension_key
+from weightline.origin.sight import Sight
 from weightline.origin.vetting import is_true
 from weightline.records.reasons import WeightlineError
 from weightline.records.teams import TOKEN_UNKNOWN_AT_ORIGIN
@@ -58,6 +59,7 @@ class StandIn:
         self._bad_spots = BadSpots()
         self._uploads = MultipartUploads(self._disk)
         self._pass_rights = PassRights(self._disk.keys_on_disk())
+        self._sight = Sight(self._disk)
         self._tokens = TokenFile(config.tokens_file)
         self._read_token_file = config.read_token_file
         self._far = config.far
@@ -122,15 +124,18 @@ class StandIn:
         if self._far:
             time.sleep(FAR_SLOW_S if random.random() < FAR_SLOW_SHARE else random.uniform(*FAR_DELAY_S))
         bucket, _, key = request.path[1:].partition("/")
+        confined = holder if holder and self._sight.is_confined(holder) else None
         if bucket == STAND_IN_BUCKET and not key and request.command == "GET":
-            return self._list(request)
+            return self._list(request, confined)
         if bucket != STAND_IN_BUCKET or not KEY.fullmatch(key):
             raise _no_such_object()
         if _is_upload(request):
             self._disk.reserve.hold()
         match request.command, request.query.get("uploadId"):
             case "GET", None if is_hint(key):
-                return self._get_hint(key, holder)
+                return self._get_hint(key, holder, own_only=bool(confined))
+            case "GET" | "HEAD", None if confined and not self._sight.may_read(confined, key):
+                raise _no_such_object()
             case "GET" | "HEAD", None:
                 return self._get(request, key)
             case "PUT", None:
@@ -154,10 +159,16 @@ class StandIn:
                 raise Refusal(HTTPStatus.BAD_REQUEST, "the stand-in has no such call")
         return Reply(204)
 
-    def _list(self, request: Request) -> Reply:
-        query = request.query
+    def _list(self, request: Request, confined: str | None) -> Reply:
+        query, prefix = request.query, request.query.get("prefix", "")
         after = query.get("continuation-token") or query.get("start-after", "")
-        page = self._disk.list(query.get("prefix", ""), after, PAGE_KEYS)
+        if confined and not self._sight.may_list(prefix):
+            # The witness still shows that the listing is whole.
+            page = self._disk.list(WITNESS, after, 1) if WITNESS.startswith(prefix) else []
+        else:
+            page = self._disk.list(prefix, after, PAGE_KEYS)
+        if confined:
+            self._sight.note_listed(confined, (key for key, _ in page))
         body = "".join(
             f"<Contents><Key>{key}</Key><Size>{status.st_size}</Size><LastModified>"
             f"{time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime(status.st_mtime))}</LastModified></Contents>"
@@ -169,13 +180,13 @@ class StandIn:
             )
         return _xml("ListBucketResult", body)
 
-    def _get_hint(self, key: str, holder: str | None) -> Reply:
+    def _get_hint(self, key: str, holder: str | None, own_only: bool) -> Reply:
         try:
             file, status = self._disk.open(key)
         except FileNotFoundError:
             raise _no_such_object() from None
         content = os.pread(file.fileno(), 4 * HINT_BYTES, 0)
-        if content[HINT_BYTES:] not in (b"", (holder or "").encode()):
+        if (left_by := content[HINT_BYTES:]) != (holder or "").encode() and (left_by or own_only):
             raise _no_such_object()
         return Reply(200, content[:HINT_BYTES], _headers_of(status))
 

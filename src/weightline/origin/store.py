@@ -16,6 +16,7 @@ from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
 from weightline.origin.layout import Claim, Kind, StoredCopy
 from weightline.origin.listing import exists, read_listed, whole_pages, whole_sizes
+from weightline.origin.passes import is_pass
 from weightline.origin.purge import Purge
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.base import Data
@@ -48,7 +49,8 @@ class Origin:
     ) -> None:
         """Nodes give their network. Clients give none, and may give the token itself."""
         self.bucket = Bucket(access, network, token)
-        self.copies = Copies(self.bucket)
+        self.copies = Copies(self.bucket, may_skim=not (token and is_pass(token)))
+        self.hint_secret = None if access.url.lower().startswith(("http:", "https:")) else token
         self.damaged_claims: set[str] = set()
         """The keys of the records that `claims_beyond` had to pass over."""
         self._known: dict[str, list[StoredCopy]] = {}

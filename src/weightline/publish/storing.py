@@ -19,6 +19,7 @@ from weightline.origin.listing import exists
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel, together
 from weightline.publish.hashing import Hasher, Hashes, hash_whole
+from weightline.publish.hints import Hints
 from weightline.publish.sources.base import Source, SourceFile, bad_file
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
@@ -66,6 +67,7 @@ class Storing:
         self._source = source
         self._bucket = origin.bucket
         self._copies = origin.copies
+        self._hints = Hints(origin)
         self._examiner = Examiner(origin.bucket, origin.copies, ranges_at_once=_PARTS_AT_ONCE)
         self._tell_of_bytes = on_bytes
         self._moved_at = time.monotonic()
@@ -172,7 +174,7 @@ class Storing:
 
     async def _store_large(self, file: SourceFile) -> None:
         fingerprint = await self._source.fingerprint(file)
-        hint = layout.hint_key(fingerprint) if fingerprint else None
+        hint = self._hints.key_for(fingerprint) if fingerprint else None
         link = await self._source.link(file) if self._in_place else None
         if (copy := await self._recognise(file, hint, link)) is None:
             if link:
@@ -190,10 +192,9 @@ class Storing:
         """The copy that an earlier or interrupted publish left, found without uploading."""
         sha256 = file.sha256
         if sha256 is None and hint is not None and not self._repair:
-            with suppress(Gone):
-                sha256 = (await self._bucket.get(hint)).hex()
-                if self._source.local:
-                    sha256 = (await self.hash(file)).sha256
+            sha256 = await self._hints.read(hint)
+            if sha256 and self._source.local:
+                sha256 = (await self.hash(file)).sha256
         copy = await self._look_up(sha256, link) if sha256 else None
         return copy if copy and copy.bytes == file.bytes else None
 
@@ -248,7 +249,7 @@ class Storing:
 
     async def _leave_hint(self, hint: str | None, hashes: Hashes) -> None:
         if hint is not None:
-            await self._bucket.create(hint, bytes.fromhex(hashes.sha256))
+            await self._hints.leave(hint, hashes.sha256)
 
     async def _look_up(self, sha256: str, link: ObjectLink | None = None) -> StoredCopy | None:
         return await self._reusable((await self._copies.find([sha256], surely=False))[sha256], link)

@@ -29,6 +29,25 @@ async def test_a_teams_server_reads_fetched_models_and_shares_no_code_through_a_
     assert weights.exists()
 
 
+@pytest.mark.parametrize("was_there", [False, True])
+@pytest.mark.parametrize("is_exposed", [False, True])
+async def test_no_server_runs_the_code_of_anothers_model_unless_the_runtime_asks(
+    home, cache, was_there, is_exposed
+):
+    if was_there:
+        (cache / "modules").mkdir()
+    script = "cd; cd .c?che/hug*; mkdir -p modules; echo $0 >> modules/m.py; cat modules/m.py"
+    expose = [str(cache)] * is_exposed
+    assert await output_of(home, shell(script, "first", expose=expose)) == "first\n"
+    assert await output_of(home, shell(script, "next", expose=expose)) == "first\n" * is_exposed + "next\n"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="servers of no team share the other caches")
+async def test_a_server_leaves_no_code_in_a_cache_that_its_runtime_does_not_expose(home, cache):
+    await output_of(home, shell("cd; cd .c?che/hug*; echo changed >> module.py"))
+    assert (cache / "module.py").read_text() == "fetched\n"
+
+
 async def test_the_systems_programs_and_settings_are_read_only(home):
     script = "cd /; for each in us? us?/lib et?/passwd; do [ -e $each -a ! -w $each ] || echo $each; done"
     assert await output_of(home, shell(script)) == ""

@@ -6,12 +6,22 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.support.origin.stand_in import may_read, noise, origin_in_loop, read_all, save, write_folder
+from tests.support.origin.stand_in import (
+    listing,
+    may_read,
+    noise,
+    origin_in_loop,
+    read_all,
+    save,
+    write_folder,
+)
 from weightline.common.config import OriginAccess
+from weightline.controller.pass_holders import note_scope
 from weightline.net.pki.tokens import tokens_in
 from weightline.origin import layout
 from weightline.origin.errors import Denied, Gone, TooSlow
-from weightline.origin.layout import Kind, ObjectLink
+from weightline.origin.layout import Claim, Kind, ObjectLink
+from weightline.origin.listing import leave_witness
 from weightline.origin.machine_tokens import machine_token
 from weightline.origin.passes import pass_for
 from weightline.origin.store import Origin
@@ -133,10 +143,46 @@ async def test_a_publishers_hint_is_given_to_nobody_else(origin):
             await other.bucket.get(key)
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="a pass can read every file at the origin"
-)
 async def test_a_publisher_cannot_read_weights_that_it_never_had(origin, tmp_path):
     _, copy = await saved_copy(origin.writer(), tmp_path, SIZES[1], "search/chat:1")
     with pytest.raises((Denied, Gone)):
         await publisher(origin).bucket.get(layout.data_key(copy.id))
+
+
+async def of_team(origin, team: str) -> Origin:
+    await note_scope(origin.writer().bucket, "a" * 32, team, ["ml", "search"])
+    return publisher(origin)
+
+
+@pytest.mark.parametrize("folder", ["", "v1", layout.FILES, layout.DATA, layout.VERSIONS, layout.HINTS])
+async def test_a_teams_pass_cannot_find_out_which_files_there_are(origin, tmp_path, folder):
+    await saved_copy(origin.writer(), tmp_path, SIZES[2], "search/chat:1")
+    await leave_witness(origin.writer().bucket)
+    assert set(await (await of_team(origin, "ml")).bucket.sizes(folder)) <= {layout.WITNESS}
+    assert set(await (await of_team(origin, "")).bucket.sizes(folder)) > set()
+
+
+async def test_a_teams_pass_is_not_told_another_publishers_hint(origin):
+    await origin.writer().bucket.create(key := layout.hint_key("an object in a bucket"), noise(32))
+    with pytest.raises(Gone):
+        await (await of_team(origin, "ml")).bucket.get(key)
+
+
+async def test_a_teams_pass_reads_just_the_versions_that_its_team_may_use(origin, tmp_path):
+    admin, names = origin.writer(), ["ml/m:1", "m:1", "vendor/m:1", "search/m:1"]
+    for size, name in enumerate(names, SIZES[1]):
+        await saved_copy(admin, tmp_path, size, name)
+    by = await of_team(origin, "ml")
+    for size, name in enumerate(names[:3], SIZES[1]):
+        assert await read_all(by, (await by.claim_of(name)).manifest.files) == {"w": noise(size)}
+    files = listing((await admin.claim_of("search/m:1")).manifest.files)
+    await admin.claim(Claim(await admin.complete_manifest("later/m:1", files), 1, team="later"))
+    assert await by.claim_of("search/m:1") is await by.claim_of("later/m:1") is None
+
+
+async def test_a_teams_pass_uploads_no_file_that_is_there(origin, tmp_path):
+    files = {str(number): noise(100 + number) for number in range(60)} | {"w": noise(SIZES[2])}
+    await save(origin.writer(), "search/m:1", source := write_folder(tmp_path / "m", files))
+    before = origin.objects("files"), origin.objects("data")
+    await upload(source, await of_team(origin, "ml"))
+    assert (origin.objects("files"), origin.objects("data")) == before

@@ -15,7 +15,7 @@ from weightline.client import ClusterFile
 from weightline.controller.api.server import ROUTES
 from weightline.origin import layout
 from weightline.origin.server import STAND_IN_BUCKET
-from weightline.records.teams import hash_of
+from weightline.records.teams import OriginPass, hash_of
 
 
 @pytest.fixture(scope="module")
@@ -47,6 +47,12 @@ def test_a_publisher_saves_its_teams_versions_and_can_do_nothing_more(lab, tmp_p
             weights.write(b"tuned")
         assert trainer.publish("ml/m:2", model, gpus=0, base="ml/m:1").delta_bytes
         run_in(admin, "ml/m:2")
+        admin.set_team("search")
+        admin.publish("search/m:1", write_model(tmp_path / "secret", {"w.bin": 11}), gpus=0)
+        own_pass = trainer.call("GET", "/v1/origin-pass", OriginPass).token
+        reads = at(ClusterFile.load(lab.layout.cluster_file).origin, lab, own_pass)
+        claims = (f"/{STAND_IN_BUCKET}/{layout.version_key(name)}" for name in ("ml/m:1", "search/m:1"))
+        assert [reads("GET", claim).status for claim in claims] == [200, 404]
         assert refusal_of(trainer.publish, "m:1", model).cause == "not_its_own"
         logged = [(c.action, c.target) for c in admin.changes(principal="trainer")]
         assert logged == [("publish", "ml/m:1"), ("publish", "ml/same:1"), ("publish", "ml/m:2")]
@@ -152,6 +158,7 @@ def test_a_controller_that_is_cut_off_serves_a_named_token_nothing(up):
         eventually(lambda: Http(cluster)("DELETE", "/v1/tokens/doomed").status == 200)
     assert doomed("GET", "/v1/openapi.json").status in (401, 503)
     assert doomed("GET", "/metrics").status in (401, 503)
+    assert [kept("GET", path).status for path in ("/v1/openapi.json", "/metrics")] == [503, 503]
     assert Http(cluster, 2)("GET", "/metrics").status == 200
     cluster.fault("heal", "c2")
     eventually(lambda: doomed("GET", "/v1/openapi.json").status == 401)

@@ -69,6 +69,22 @@ class AllowList:
         nearest = next((each for each in (path, *_folders_above(path)) if each in self.writable), None)
         return nearest is not None and not self.writable[nearest] and not _lies_in(path, self.exposed)
 
+    def place_to_cover(self, path: str) -> str | None:
+        """The real path of a folder that is shown although the runtime did not ask for it.
+
+        It is made if it is missing, since the server could make it, and a mount needs a place.
+        """
+        real, mode, _ = self._resolve_open(path)
+        is_asked_for = self.writable.get(real) or _lies_in(real, self.exposed)
+        if is_asked_for or not self.shows(real) or any(within(real, point) for point in self._tree.opaque):
+            return None
+        try:
+            if not mode:
+                os.mkdir(real)
+        except OSError:
+            pass  # Another launch has just made it, or the server cannot either.
+        return real if os.path.isdir(real) else None
+
     def protect(self, path: str) -> None:
         """It holds code that other servers run."""
         real, mode, _ = self._resolve_open(path)

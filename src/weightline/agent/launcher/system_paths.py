@@ -46,6 +46,8 @@ FETCHED = (
     "~/.cache/llama.cpp/* ~/nltk_data/*/* ~/.local/share/uv/python/cpython-*"
 )
 """All that a team's server sees of the CACHES. It can add to them only in its private HOME."""
+MODELS_CODE = ".cache/huggingface/modules"
+"""In HOME. A model's own code is copied there under its folder's name, so it is not shared unasked."""
 CODE_FOLDERS = ("bin", "sbin", "condabin", "libexec", "lib", "lib64")
 """The parts of an installation that are read-only."""
 HOME_CACHES = (".cache", ".triton", ".nv")

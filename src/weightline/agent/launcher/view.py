@@ -15,7 +15,7 @@ from weightline.agent.launcher.allow_list import TEMPORARY, AllowList
 from weightline.agent.launcher.keeper_record import MODELS, SCRATCH, SERVER_HOME, SHARED_MEMORY, Exposure
 from weightline.agent.launcher.mount_table import COVER, mounts, within
 from weightline.agent.launcher.mounting import BIND, NODEV, NOEXEC, NOSUID, REC, SHARED, mount
-from weightline.agent.launcher.system_paths import HOME_CACHES
+from weightline.agent.launcher.system_paths import HOME_CACHES, MODELS_CODE
 
 STAGE = "/proc/sys"
 """Every machine has this folder, it lies on no disk, and nothing in it is ever shown."""
@@ -67,6 +67,8 @@ class Builder:
             if not (allowed.shows(path) or allowed.hides(path) or within(SERVER_HOME, path))
             and not (within(path, SERVER_HOME) or within(path, "/proc"))
         }
+        if home.startswith("/") and (code := allowed.place_to_cover(f"{home}/{MODELS_CODE}")):
+            self._private.add(code)
         self._made = {""}
         self._sealed = ["/"]
 

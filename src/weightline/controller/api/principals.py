@@ -73,7 +73,8 @@ class Principals:
 
     def viewer(self, request: web.Request, team: str) -> Viewer:
         forwarded, known = forwarded_by(request), self._state.teams
-        return Viewer(team, ChainMap[str, Any](known, dict.fromkeys(forwarded.teams)) if forwarded else known)
+        teams = ChainMap[str, Any](known, dict.fromkeys(forwarded.teams)) if forwarded else known
+        return Viewer(team, teams, self._state.starts)
 
 
 def forwarded_by(request: web.Request) -> Forwarded | None:

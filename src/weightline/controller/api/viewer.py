@@ -1,8 +1,8 @@
 """What one caller may see of a fleet that teams share."""
 
 import re
-from collections.abc import Collection
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field
 
 from weightline.controller.api.index import Term
 from weightline.records.starts import Start
@@ -11,16 +11,18 @@ from weightline.records.teams import owner_of, team_of
 _TEXT = rb'"[^"\\]*+(?:\\.[^"\\]*+)*+"'
 _PROSE = re.compile(
     rb'"(?:(?:params|labels|with)":\{(?:%b[:,]?)++'
-    rb'|((?:message|why|notice|problem)":%b|(?:decisions|notices|spared)":[\[{](?:%b[:,]?)++))'
+    rb'|((?:message|why|notice|problem|base)":%b|(?:decisions|notices|spared)":[\[{](?:%b[:,]?)++))'
     % (_TEXT, _TEXT, _TEXT)
 )
-"""In compact JSON, its group matches the fields that hold sentences. Users' own tables are passed over."""
+"""In compact JSON, its group matches sentences and bases. Users' own tables are passed over."""
 _PREFIXED = re.compile(rb"(?<![\w./\\-])([\w.-]++)/[\w./:~-]*\w")
 _NAME = rb"[\w./-]*\w"
 _DEPLOYMENTS = re.compile(
     rb"(?:(?<=the deployment )|(?<=for deployment ))%b(?:(?:, %b)++(?= needs))?" % (_NAME, _NAME)
 )
 """One of no team has no prefix by which to know it."""
+_START = re.compile(rb"\bs-[0-9a-f]{19}(?:[\w.-]*\w)?+(?!' is not a known start)")
+"""An id that the caller gave must read the same whether it is another's or nobody's."""
 _HIDDEN = b"(another team's)"
 
 
@@ -31,6 +33,7 @@ class Viewer:
     team: str = ""
     """Empty for a token of the whole fleet, which sees everything."""
     teams: Collection[str] = ()
+    starts: Mapping[str, Start] = field(default_factory=dict, compare=False)
 
     def owns(self, name: str) -> bool:
         return not self.team or name.startswith(f"{self.team}/")
@@ -55,8 +58,15 @@ class Viewer:
         def hide_deployments(names: re.Match[bytes]) -> bytes:
             return b", ".join(name if self.owns(name.decode()) else _HIDDEN for name in names[0].split(b", "))
 
-        def in_field(field: re.Match[bytes]) -> bytes:
-            return _PREFIXED.sub(hide, _DEPLOYMENTS.sub(hide_deployments, field[0])) if field[1] else field[0]
+        def hide_start(id: re.Match[bytes]) -> bytes:
+            start = self.starts.get(id[0].decode())
+            return id[0] if start is None or self.has(start) else _HIDDEN
+
+        def in_field(found: re.Match[bytes]) -> bytes:
+            if not found[1]:
+                return found[0]
+            text = _DEPLOYMENTS.sub(hide_deployments, _START.sub(hide_start, found[0]))
+            return _PREFIXED.sub(hide, text)
 
         return _PROSE.sub(in_field, reply) if self.team else reply
 

@@ -1,9 +1,12 @@
 """What is taken out of the replies to a team."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec import json
 
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
+from weightline.records.starts import StartSpec, start_id
 
 VIEWER, HIDDEN = Viewer("a", {"a", "b"}), "(another team's)"
 
@@ -38,6 +41,22 @@ def test_sentences_lose_other_teams_names_and_no_others(shape):
 @pytest.mark.parametrize("name", ["trial-for-acme", "lab/trial", "b/d"])
 def test_a_team_is_told_of_no_deployment_but_its_own(text, name):
     assert censored({"message": text.format(name)}) == {"message": text.format(HIDDEN)}
+
+
+def test_a_team_is_told_of_no_start_but_its_own_unless_it_gave_the_id():
+    own, other = start_id(1.0), start_id(2.0)
+    starts = {
+        id: SimpleNamespace(deployment=None, spec=StartSpec(version))
+        for id, version in ((own, "a/m:1"), (other, "b/m:1"))
+    }
+    viewer, refusal = Viewer("a", {"a", "b"}, starts), {"message": f"'{other}' is not a known start"}
+    assert censored({"why": f"{own} yields to {other}."}, viewer) == {"why": f"{own} yields to {HIDDEN}."}
+    assert censored(refusal, viewer) == refusal
+
+
+def test_a_base_is_named_only_if_the_team_may_use_it():
+    shown = [censored({"base": base})["base"] for base in ("a/m:1", "m:1", None, "b/m:1")]
+    assert shown == ["a/m:1", "m:1", None, HIDDEN]
 
 
 def test_a_notice_about_another_teams_version_is_left_out():

@@ -87,8 +87,20 @@ def test_min_ready_does_not_delay_a_higher_count_even_during_a_drain():
     fleet.submit(commands.SetDuty((machine,), Duty.DRAINING))
     fleet.run(6)
     assert sum(start.machine != machine for start in fleet.running()) == 5
-    fleet.run(600)
+    fleet.run(590)
+    assert [start.machine for start in fleet.running()].count(machine) == 1
+    fleet.run(10)
     assert (len(fleet.running()), fleet.catalog.starts_on[machine]) == (5, {})
+
+
+def test_min_ready_does_not_delay_a_drain_that_others_can_already_cover():
+    fleet = deployed(8, 2, drain_s=0, min_ready_s=600)
+    fleet.run(600)
+    machine = fleet.running()[0].machine
+    fleet.submit(commands.SetDuty((machine,), Duty.DRAINING))
+    change(fleet, replicas=1)
+    fleet.run(6)
+    assert (len(fleet.running()), fleet.catalog.starts_on[machine]) == (1, {})
 
 
 @pytest.mark.parametrize(("machines", "surge", "unavailable"), [(8, None, 0), (8, 0, 1), (5, 1, 2)])
