@@ -100,6 +100,18 @@ async def test_after_several_reloads_a_cache_passes_on_only_if_they_wrote_nothin
         assert await agent.output(await agent.run("r", "m:3", cache_from="m:1")) == f"{inherited}ready\n"
 
 
+async def test_a_new_agent_knows_of_a_reload_whose_server_has_gone(home):
+    runtimes = engine(on_load={"command": ["touch", "{cache_dir}/{version}"]})
+    async with launcher(home, runtimes) as agent:
+        agent.add_copy("m:bad")
+        _, canary = [await agent.run("r") for _ in range(2)]
+        await until(lambda: list(home.glob("caches/*/*~sealed")))
+        await agent.move(canary, Wanted(MAIN, "m:bad", 1))
+        await agent.stop(canary)
+    async with launcher(home, runtimes) as agent:
+        assert await agent.output(await agent.run("r")) == "ready\n"
+
+
 async def test_a_reload_needs_nothing_of_the_caches_disk(home):
     async with launcher(home, engine(on_load={"command": ["true"]})) as agent:
         agent.add_copy("m:2")

@@ -105,6 +105,9 @@ class Caches:
         if len(versions := self._uses[folder].reloads) < 2:  # More would change nothing.
             versions.add(version)
 
+    def reloaded_on(self, folder: str) -> tuple[str, ...]:
+        return tuple(sorted(self._uses[folder].reloads))
+
     def cut_short(self, folder: str, has_failed: bool) -> None:
         """A server ended before it was ready. It may have left a torn entry there, or have failed on one."""
         use = self._uses[folder]

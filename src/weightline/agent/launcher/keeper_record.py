@@ -150,7 +150,7 @@ class Notes(SimpleNamespace):
     launched: bytes | None = None
     """For a prestarted process: what takes the place of its `adoption` from its first load on."""
     reloads: tuple[str, ...] = ()
-    """The first two versions that it was asked to reload. They may have written to its cache."""
+    """The first two versions that it or another server has reloaded on its cache. They may have written."""
     requests: "dict[Key, dict[str, Any]]"
     """The fields of each load's `Request`."""
     unread: dict[Key, bool]

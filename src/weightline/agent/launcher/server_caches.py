@@ -1,7 +1,7 @@
 """Looks after a server's cache folder from its launch to its end, and reports the folders that are filled."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -9,6 +9,7 @@ from weightline.agent.launcher.caches import Caches
 from weightline.agent.launcher.keeper_record import Notes
 from weightline.agent.launcher.launch_specs import Launched, mount_of
 from weightline.agent.launcher.runtimes import Runtime, RuntimesWatcher
+from weightline.agent.launcher.server_loads import ServerLoads
 from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events
@@ -54,6 +55,12 @@ class ServerCaches:
             self._caches.hold(launched.start.name, launched.cache_dir, _is_settled(notes))
             for version in notes.reloads:
                 self._caches.reloads(launched.cache_dir, version)
+
+    def note_reloads(self, servers: Iterable[ServerLoads]) -> None:
+        """Tells each keeper of all reloads on its folder. The next agent hears only from those that are left."""
+        for each in servers:
+            if each.launched.cache_dir:
+                each.note_reloads(self._caches.reloaded_on(each.launched.cache_dir))
 
     def ended(self, launched: Launched, notes: Notes, was_needless: bool) -> None:
         if launched.cache_dir and not notes.has_served:

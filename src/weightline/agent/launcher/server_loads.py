@@ -5,6 +5,7 @@ import errno
 import marshal
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import json
@@ -133,6 +134,11 @@ class ServerLoads:
             self._has_work.set()
             self.read_notes()
         return None
+
+    def note_reloads(self, versions: tuple[str, ...]) -> None:
+        if not {*versions} <= {*self._keeper.notes.reloads}:
+            with suppress(OSError):  # Its keeper has gone, and so vouches for no cache.
+                self._keeper.add_notes(reloads=versions)
 
     def release_reads(self, key: LoadKey) -> None:
         self._ask(unread={key: None})

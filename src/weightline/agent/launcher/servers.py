@@ -34,7 +34,7 @@ from weightline.common.config import AgentConfig
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events, layout
 from weightline.policy.agent.actions import MoveLoad, NoteWishes
-from weightline.records.loads import LoadKey
+from weightline.records.loads import MAIN, LoadKey
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Meeting
@@ -259,6 +259,8 @@ class Servers:
         if supervisor := self._supervisors.get(order.start_id):
             supervisor.loads.move(order, manifest)
             self._caches.follow(supervisor.loads.launched, supervisor.notes)
+            if order.wanted.name == MAIN:
+                self._caches.note_reloads(each.loads for each in self._supervisors.values())
         else:
             self._emit(
                 events.LoadMoved(order.start_id, cannot_load(order.wanted, "it has no running server"))
@@ -490,6 +492,7 @@ class Servers:
     def _supervise(self, supervisor: Supervisor, keeper: Keeper, launched: Launched, held: ExitStack) -> None:
         start_id = launched.start.name
         self._supervisors[start_id] = supervisor
+        self._caches.note_reloads([supervisor.loads])
         if supervisor.awaits_launch:
             self._prestarted[start_id] = launched, held
 
