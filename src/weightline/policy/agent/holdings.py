@@ -408,9 +408,10 @@ class Holdings:
             self._stop(hold, Reason(Code.NOT_READY, message))
 
     def _distrust(self, hold: Hold, version: str, ordered: Start | None) -> None:
-        """Stops a server that will be replaced, or was never offered. Any other is its owner's to stop."""
+        """Stops one that will be replaced, was never offered, or is held. Any other is its owner's to stop."""
         found = f"its copy of {version} was found damaged"
-        if (ordered or hold.start).deployment or (ordered and hold.phase is Phase.STARTING):
+        is_of_no_use = hold.held_since < inf or (ordered and hold.phase is Phase.STARTING)
+        if (ordered or hold.start).deployment or is_of_no_use:
             self._stop(hold, Reason(Code.DISK_ERROR, f"the server was stopped because {found}", COPY_DAMAGED))
         else:
             message = f"{found}, so its answers may be wrong; stop it, and the copy is repaired"

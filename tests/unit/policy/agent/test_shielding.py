@@ -315,3 +315,16 @@ def test_a_small_copy_is_read_before_its_pin_only_while_the_disk_is_quick(scene)
     scene.now += 1
     scene.agent.tell(events.Tick(done_bytes=dict.fromkeys(scene.agent.inspections, 5 * MB)))
     assert is_offered(scene, started(scene, model=small))
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_a_server_that_could_never_go_on_is_stopped_once_its_copy_is_found_damaged(scene, is_held):
+    resting(scene)
+    scene.agent.rot_beneath("b")
+    start = started(scene, "held")
+    if is_held:
+        scene.agent.tell(events.ReadsWaiting(start))
+    scene.wait(2 * LONGEST_DELAY_S)
+    scene.settle()
+    assert scene.holding(start).reason.cause == COPY_DAMAGED
+    assert scene.phase(start) is (Phase.EXITED if is_held else Phase.READY)
