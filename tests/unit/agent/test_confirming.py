@@ -87,6 +87,12 @@ async def test_a_long_first_look_at_an_origin_that_answers_is_progress(agent):
     assert isinstance(event, Confirming) and event.read_bytes
 
 
+async def test_a_controller_that_is_slow_to_answer_is_not_blamed_on_the_origin(agent, monkeypatch):
+    monkeypatch.setattr(confirming, "CONTROLLER_S", 600)
+    agent.controller = lambda number: Needed(number + 1, ())  # It answers only another question.
+    assert await agent.first(bool) == Confirming("m:1", awaits_controller=True)
+
+
 async def test_what_earlier_tries_have_read_is_no_part_of_the_progress(agent):
     async def read_a_little(*_, **__):
         agent.origin.proof_bytes += 5

@@ -80,8 +80,13 @@ class Confirmations:
 
     async def _ask_controller(self, order: ConfirmElsewhere) -> Needed | None:
         hashes = tuple(file.sha256 for file in order.manifest.files) if order.manifest else None
-        needed = await self._ask(GivingUp(next(self._ids), order.version, hashes))
-        return needed if isinstance(needed, Needed) else None
+        asking = asyncio.create_task(self._ask(GivingUp(next(self._ids), order.version, hashes)))
+        try:
+            while not (await asyncio.wait([asking], timeout=REPORT_EVERY_S))[0]:
+                self._emit(Confirming(order.version, awaits_controller=True))
+        finally:
+            asking.cancel()
+        return needed if isinstance(needed := asking.result(), Needed) else None
 
     async def _ask(self, question: GivingUp | Proving) -> _Answer | None:
         answer = self._asked[question.id] = asyncio.get_running_loop().create_future()

@@ -276,6 +276,8 @@ class Confirming(Data):
     """It grows while the origin is being read."""
     ranges: int = 0
     """How many have been read right at the origin. A later try does not repeat them."""
+    awaits_controller: bool = False
+    """The origin has not been asked yet."""
 
 
 class LookedElsewhere(Data):

@@ -123,6 +123,9 @@ class LastCopies:
                 self._read_ahead(news, now)
             return
         check = self._checks[news.version]
+        if isinstance(news, Confirming) and news.awaits_controller:
+            check.asked_at = now
+            return
         if isinstance(news, Confirming):
             # A try that only repeats what a failed one had read is no progress, and leaves the trouble shown.
             furthest = tuple(map(max, check.furthest, (news.read_bytes, news.ranges)))

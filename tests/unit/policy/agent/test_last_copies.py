@@ -339,3 +339,16 @@ def test_so_does_a_copy_whose_own_read_has_ended(scene, asked):
         pass_time(scene, 2)
     answer(scene, "old:1", lost=("old",))
     assert (scene.phase(start), scene.inventory) == (Phase.REJECTED, ("newer:1", "old:1"))
+
+
+def test_the_origin_is_not_late_while_a_controller_keeps_its_question_back(asked):
+    scene = Scene(500 * MB)
+    scene.cache(OLD)
+    scene.agent.look_elsewhere = asked.append
+    scene.queue(WANTED)
+    for _ in range(4):
+        pass_time(scene, 1)
+        assert not scene.report.work
+        scene.agent.tell(events.Confirming("old:1", awaits_controller=True))
+    pass_time(scene, 2)
+    assert [work.reason.code for work in scene.report.work] == [Code.ORIGIN_UNAVAILABLE]
