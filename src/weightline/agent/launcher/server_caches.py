@@ -57,7 +57,7 @@ class ServerCaches:
                 self._caches.reloads(launched.cache_dir, version)
 
     def note_reloads(self, servers: Iterable[ServerLoads]) -> None:
-        """Tells each keeper of all reloads on its folder. The next agent hears only from those that are left."""
+        """Tells each keeper of all reloads on its folder, since the next agent hears only those left."""
         for each in servers:
             if each.launched.cache_dir:
                 each.note_reloads(self._caches.reloaded_on(each.launched.cache_dir))

@@ -408,7 +408,7 @@ class Holdings:
             self._stop(hold, Reason(Code.NOT_READY, message))
 
     def _distrust(self, hold: Hold, version: str, ordered: Start | None) -> None:
-        """Stops one that will be replaced, was never offered, or is held. Any other is its owner's to stop."""
+        """Stops one that will be replaced, was never offered or is held. Others are for their owners."""
         found = f"its copy of {version} was found damaged"
         is_of_no_use = hold.held_since < inf or (ordered and hold.phase is Phase.STARTING)
         if (ordered or hold.start).deployment or is_of_no_use:
