@@ -6,8 +6,8 @@
 
 **Cause.** A publish was logged only with a save, and a team saw only targets with its prefix.
 
-**Fix.** A repair of known damage is logged when it has succeeded. One of a version that seems sound is still left out, and has an expected failure. An entry records the team whose start or quota was written to, and a `verify` of a version counts as a write to that name.
+**Fix.** Each publish of a saved version ends with a commit under its key, so it is logged once however often it is retried. An entry records the team whose start or quota was written to, and a `verify` of a version counts as a write to that name.
 
-**Test.** `test_a_team_sees_a_repair_and_writes_to_its_start_and_its_quota` in `tests/system/api/test_teams_elsewhere.py`.
+**Test.** `test_a_repair_of_a_version_that_seems_sound_is_logged` and `test_a_team_sees_a_repair_and_writes_to_its_start_and_its_quota` in `tests/system/api/test_teams_elsewhere.py`.
 
-**Cost.** None.
+**Cost.** One more commit for such a publish.

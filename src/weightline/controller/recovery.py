@@ -25,6 +25,7 @@ from weightline.origin.bucket import Gone
 from weightline.origin.listing import leave_witness
 from weightline.origin.store import Origin, Saved
 from weightline.origin.tasks import in_parallel
+from weightline.policy.retention import latest_save
 from weightline.policy.sites import membership
 from weightline.policy.sites.places import is_guest
 from weightline.policy.state import CatalogState, Transition
@@ -303,11 +304,19 @@ class Recovery:
         return facts
 
     async def _save(self, versions: list[Saved], facts: Lasting) -> None:
+        savers, latest = savers_of(facts), dict[str, float]()
+        for claim in (each.claim for each in versions):
+            model = (name := claim.manifest.version).rpartition(":")[0]
+            known = latest.get(model) or max(self._sites.home.now(), latest_save(self._catalog.state, model))
+            latest[model] = max(known, claim.at, facts.places.get(name, 0.0))
         for each in sorted(versions, key=lambda each: each.purged):
             claim, name = each.claim, each.claim.manifest.version
             purged = each.purged or name in facts.purged
             retired = name in facts.retired or (name in facts.rulings and facts.rulings[name].binding)
-            await self._submitter.submit(claim.to_save(0, retired, purged))
+            save = replace(claim.to_save(0, retired, purged), republished_at=facts.places.get(name, 0.0))
+            if claim.cluster not in savers:
+                save = replace(save, taken_in_at=latest[name.rpartition(":")[0]])
+            await self._submitter.submit(save)
 
     async def _adopt(self, foreign: list[Saved]) -> None:
         """Saves other clusters' versions, as retired if any cluster has retired them."""

@@ -14,7 +14,15 @@ from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.listing import whole_sizes
 from weightline.origin.tasks import in_parallel
-from weightline.policy.retention import GATE_IS_SILENT, GATE_S, Tag, judge, reason_to_keep, tags_in
+from weightline.policy.retention import (
+    GATE_IS_SILENT,
+    GATE_S,
+    Tag,
+    judge,
+    reason_to_keep,
+    tags_in,
+    with_doubt_of_order,
+)
 from weightline.policy.sites.places import is_guest
 from weightline.policy.sites.upheavals import Account, informed
 from weightline.records.catalog import STILL_RECOVERING
@@ -256,6 +264,8 @@ class Retainer:
         late = {v.name for v in undated if v.published_at > self._claimed_at.get(v.name, 0.0) + SAVE_S}
         tags = tags_in(self._state, names, core.now())
         tags = [replace(tag, purged=self._is_purged(tag.name)) if tag.purged else tag for tag in tags]
+        savers = core.recovery.saver_ids() | {""}
+        tags = [with_doubt_of_order(self._state, tag, savers) for tag in tags]
         return [replace(tag, age=(tag.age[0], 0.0)) if tag.age and tag.name in late else tag for tag in tags]
 
     async def _date(self, version: Version) -> None:

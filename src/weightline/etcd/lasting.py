@@ -100,7 +100,7 @@ def release_digest(deployment: Deployment | None) -> str:
     return blake3(json.encode((release, deployment.canary), order="sorted")).hexdigest(16)
 
 
-_Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting)
+_Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting, float)
 _Merging = TypeVar("_Merging", Ruling, Retention, Team, NamedToken)
 
 
@@ -119,6 +119,8 @@ class Lasting(Data):
     serials: dict[str, Serial] = {}
     findings: dict[str, Finding] = {}
     settings: dict[str, Setting] = {}
+    places: dict[str, float] = {}
+    """The `republished_at` of each version that has one, since the origin's claim is another cluster's."""
     released: frozenset[tuple[str, str]] = frozenset()
     """For each machine that it has taken over, the lost key by which it knows that machine."""
     predecessors: frozenset[str] = frozenset()
@@ -173,6 +175,9 @@ class Lasting(Data):
             serials=_latest(self.serials, newer.serials),
             findings={name: each for name, each in findings.items() if name not in purged},
             settings=_latest(self.settings, newer.settings),
+            places={
+                name: at for name, at in _latest(self.places, newer.places).items() if name not in purged
+            },
             released=(self.released | newer.released) - revoked,
             predecessors=self.predecessors | newer.predecessors,
             has_noted_all=self.has_noted_all or newer.has_noted_all,
@@ -198,9 +203,14 @@ def _joined(some: dict[str, _Merging], others: dict[str, _Merging]) -> dict[str,
     return some | {name: each.merged(some.get(name)) for name, each in others.items()}
 
 
+def place_of(version: Version) -> float:
+    return 0.0 if version.purged else version.republished_at
+
+
 def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
     enrolled: dict[str, Enrolled] = {}
     kept: dict[str, Kept] = {}
+    places: dict[str, float] = {}
     rulings: dict[str, Ruling] = {}
     retention: dict[str, Retention] = {}
     teams: dict[str, Team] = {}
@@ -209,6 +219,8 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
     retired, purged = set[str](), set[str]()
     revoked, released = set[tuple[str, str]](), set[tuple[str, str]]()
     for record in records:
+        if type(record) is Version and (place := place_of(record)):
+            places[record.name] = place
         if type(record) is Version and record.retired:
             retired.add(record.name)
             if record.purged:
@@ -238,6 +250,7 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
         frozenset(purged),
         enrolled,
         kept,
+        places=places,
         released=frozenset(released),
         rulings=rulings,
         retention=retention,

@@ -1,6 +1,6 @@
 """What a rule of `retain` lets go: the tags before the last few, unless some site needs them."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -13,6 +13,7 @@ from weightline.records.versions import Version
 GATE_S = 3.0
 """The gate controller reads a question within a second."""
 GATE_IS_SILENT = "the gate controller has not said whether a Pod names it"
+ORDER_UNKNOWN = "another cluster saved it first, and nothing shows that it came here before the last tags"
 
 
 class Tag(Data):
@@ -32,6 +33,8 @@ class Tag(Data):
     """A rule has retired it, and was interrupted."""
     republished: bool = False
     """Its age is that of a publish in this site, and other sites know only that of an earlier claim."""
+    taken_in: bool = False
+    """It came from another cluster's claim, and may have been published in this fleet at any time since."""
 
 
 def tags_in(state: CatalogState, names: Sequence[str], now: float) -> list[Tag]:
@@ -49,17 +52,28 @@ def tags_in(state: CatalogState, names: Sequence[str], now: float) -> list[Tag]:
         if version is None:
             return tag
         tag = replace(tag, age=_age(version), retired=version.retired, purged=version.purged)
-        tag = replace(tag, republished=bool(version.republished_at))
+        tag = replace(tag, republished=bool(version.republished_at), taken_in=bool(version.taken_in_at))
         let_go = ruling is not None and ruling.by_rule
         return replace(tag, guests=version.terms.guests, damaged=version.origin_broken, let_go=let_go)
 
     return list(map(tag_of, names))
 
 
+def with_doubt_of_order(state: CatalogState, tag: Tag, savers: Container[str]) -> Tag:
+    """Release 0.7.0 did not record when it took a version from a claim that is none of these clusters'."""
+    version = state.versions.get(tag.name)
+    if not (version and tag.age) or tag.taken_in or tag.republished or version.claimant.cluster in savers:
+        return tag
+    # A site's claim gives its own time to `published_at`, so only the upgrade bounds that one's.
+    gap = state.last_uses.get(EVERY_VERSION) if version.claimant.site else None
+    latest = max(tag.age[0], version.published_at, gap.at + USE_GRAIN_S if gap else 0.0)
+    return replace(tag, age=(latest, tag.age[1]), taken_in=True)
+
+
 def latest_save(state: CatalogState, model: str) -> float:
     """The place in the order of the newest tag that this site has heard of."""
     tags = state.tags.get(model, ())
-    times = [_age(each)[0] for each in map(state.versions.get, tags) if each]
+    times = [_place(each) for each in map(state.versions.get, tags) if each]
     return max([*times, *(each.at for each in map(state.taken.get, tags) if each)], default=0.0)
 
 
@@ -74,17 +88,18 @@ def is_to_be_purged(state: CatalogState, version: Version) -> bool:
     if not (rule := state.retention.get(name)) or not rule.last or rule.used_within_s:
         return False
     tags = filter(None, map(state.versions.get, state.tags.get(name, ())))
-    return sum(not each.retired and _age(each) > _age(version) for each in tags) >= rule.last
+    return sum(not each.retired and _age(each)[1] > _age(version)[0] for each in tags) >= rule.last
+
+
+def _place(version: Version) -> float:
+    """The claim came first, whatever the clock of a later publish said."""
+    return max(version.republished_at, version.claimant.at) or version.published_at
 
 
 def _age(version: Version) -> tuple[float, float]:
     """A claim of 0.6.0 has no time, so one that a restore has saved again may be of any age."""
-    if version.republished_at:
-        # The claim came first, whatever the publishing site's clock said.
-        at = max(version.republished_at, version.claimant.at)
-        return at, at
-    at = version.claimant.at or version.published_at
-    return at, 0.0 if version.claimant.cluster and not version.claimant.at else at
+    at, is_dated = _place(version), version.republished_at or version.claimant.at
+    return max(at, version.taken_in_at), at if is_dated or not version.claimant.cluster else 0.0
 
 
 def _doubts(upheaval: Upheaval, tag: Tag) -> bool:
@@ -113,12 +128,18 @@ def judge(rule: Retention, by_site: Mapping[str, list[Tag]]) -> dict[str, str]:
             purged.update([tag.name] * tag.purged)
             if reason := reason_to_keep(rule, tag):
                 reasons.setdefault(tag.name, f"in site {site}, {reason}" if site else reason)
-    for tag in (tag for tags in by_site.values() for tag in tags):
+    every = [tag for tags in by_site.values() for tag in tags]
+    for tag in every:
         if tag.republished and tag.age:
-            ages[tag.name] = max(tag.age, ages[tag.name])
+            # Of two sites' publishes, either may be the one that was meant.
+            ages[tag.name] = max(tag.age[0], ages[tag.name][0]), ages[tag.name][1]
     usable = sorted(earliest for name, (_, earliest) in ages.items() if name not in unfit)
-    older = {name for name in ages if len(usable) >= rule.last and ages[name][0] < usable[-rule.last]}
-    older.update(tag.name for tags in by_site.values() for tag in tags if tag.let_go)
+    bound = usable[-rule.last] if len(usable) >= rule.last else 0.0
+    older = {name for name in ages if ages[name][0] < bound} | {tag.name for tag in every if tag.let_go}
+    for tag in every:
+        if (tag.taken_in or tag.republished) and tag.name not in older and ages[tag.name][1] < bound:
+            older.add(tag.name)
+            reasons.setdefault(tag.name, ORDER_UNKNOWN)
     return {
         name: reasons.get(name, "") for name in sorted(older - purged, key=lambda name: (ages[name], name))
     }

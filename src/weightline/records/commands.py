@@ -57,7 +57,8 @@ class SaveVersion(Data, tag=True):
     is_new: bool = False
     """This very call has claimed the name, so no machine can have it yet."""
     republished_at: float = 0.0
-    """As in `Version`."""
+    taken_in_at: float = 0.0
+    """Both are as in `Version`."""
 
 
 class WarmVersion(Data, tag=True):

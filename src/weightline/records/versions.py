@@ -110,6 +110,8 @@ class Version(Data, tag="version"):
     """It was first published after the last restore, so no machine that is unheard since has it."""
     republished_at: float = 0.0
     """Its place among its name's tags, if it was published here under an earlier claim."""
+    taken_in_at: float = 0.0
+    """The latest place that it can have, if it came here from another cluster's claim and by no publish."""
 
     def has_bytes_of(self, manifest: Manifest) -> bool:
         return self.archived == Archived.of(manifest) if self.archived else self.manifest.same_bytes(manifest)

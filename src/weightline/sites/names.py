@@ -12,6 +12,7 @@ from weightline.etcd.lasting import Lasting
 from weightline.origin.layout import Claim
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
+from weightline.policy.retention import latest_save
 from weightline.policy.sites.places import may_hold
 from weightline.records import commands
 from weightline.records.base import Data
@@ -219,8 +220,12 @@ class SharedNames:
             if not (retired or is_informed or self.is_guest):
                 retired = await self._is_listed_as_retired(name)
             # This site's own publish may have been interrupted after its claim.
-            warm = found.claim.warm if found.claim.cluster == catalog.cluster else 0
-            await self._sites.home.submit(found.claim.to_save(warm, retired, found.purged))
+            is_own = found.claim.cluster == catalog.cluster
+            save = found.claim.to_save(found.claim.warm if is_own else 0, retired, found.purged)
+            if not (is_own or found.purged):
+                latest = latest_save(catalog.state, name.rpartition(":")[0])
+                save = replace(save, taken_in_at=max(latest, self._sites.home.now()))
+            await self._sites.home.submit(save)
             if not (self.is_guest or found.purged):
                 self._unnoted.put_nowait(found.claim)
         elif not found.is_free:

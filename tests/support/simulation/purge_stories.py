@@ -8,7 +8,9 @@ from tests.support.simulation.fleet_stories import tell as tell_any
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.names import SharedNames
 from weightline.controller.api import retention, saving, versions
+from weightline.etcd import lasting
 from weightline.origin import layout
+from weightline.policy.retention import ORDER_UNKNOWN
 from weightline.records import commands
 from weightline.records.retention import RetentionBody
 from weightline.records.views import VersionBody
@@ -122,6 +124,65 @@ async def a_tag_is_as_new_as_its_publish_even_if_a_neighbour_saved_it_earlier(wo
     assert [name for name, version in live.state.versions.items() if version.purged] == ["m:b"]
 
 
+async def _staged(world: SharedNames) -> None:
+    """A neighbour saves `m:a` and then `m:b`."""
+    staging = await _cluster(world, "staging")
+    for name in ("m:a", "m:b"):
+        await _save(world, staging, name)
+
+
+def _purged_in(site: SimulatedSite) -> list[str]:
+    return sorted(name for name, version in site.state.versions.items() if version.purged)
+
+
+async def a_restore_keeps_the_order_in_which_a_neighbours_tags_were_published(world: SharedNames) -> None:
+    await _staged(world)
+    live = await _cluster(world, "b")
+    backup = await live.back_up()
+    for name in ("m:b", "m:a"):
+        await _save(world, live, name)
+    await asyncio.sleep(1)
+    await live.restore(backup)
+    await asyncio.sleep(QUIET_S)
+    await _retain(live, 1)
+    assert _purged_in(live) == ["m:b"]
+
+
+async def tags_whose_order_is_lost_stay_until_a_later_one_is_saved(world: SharedNames) -> None:
+    await _staged(world)
+    live = await _cluster(world, "b")
+    backup = await live.back_up()
+    with patch.object(lasting, "place_of", return_value=0.0):
+        for name in ("m:b", "m:a"):
+            await _save(world, live, name)
+        await live.restore(backup)
+    await asyncio.sleep(QUIET_S)
+    await _retain(live, 1)
+    (view,) = await live.leader.core.retainer.look([live.state.retention["m"]])
+    assert _purged_in(live) == [] and view.spared == {"m:a": ORDER_UNKNOWN}
+    await _save(world, live, "m:c")
+    await asyncio.sleep(QUIET_S)
+    assert _purged_in(live) == ["m:a", "m:b"]
+
+
+async def a_fleet_orders_a_neighbours_tags_by_its_own_publishes(world: SharedNames) -> None:
+    await _staged(world)
+    a, b = await _found(world, await _cluster(world, "a")), await _cluster(world, "b")
+    await _join(world, b, "a")
+    for name in ("m:b", "m:a"):
+        await _save(world, b, name)
+    await _retain(a, 1)
+    assert _purged_in(b) == ["m:b"]
+
+
+async def publishing_a_tag_again_in_another_site_does_not_move_it(world: SharedNames) -> None:
+    a, b = await _pair(world)
+    await _save(world, a, "m:2")
+    await _save(world, b, "m:1")
+    await _retain(a, 1)
+    assert _purged_in(a) == ["m:1"]
+
+
 async def a_fleets_purge_does_not_follow_a_site_into_another_fleet(world: SharedNames) -> None:
     (a, b), c = await _pair(world), await _found(world, await _cluster(world, "c"))
     await _save(world, c, "m:1")
@@ -202,6 +263,10 @@ PURGES: dict[str, Story] = {
         a_fleet_keeps_what_its_removed_founder_saved_before_it_had_a_name,
         a_fleet_keeps_what_a_site_purges_after_it_has_moved_to_another,
         a_tag_is_as_new_as_its_publish_even_if_a_neighbour_saved_it_earlier,
+        a_restore_keeps_the_order_in_which_a_neighbours_tags_were_published,
+        tags_whose_order_is_lost_stay_until_a_later_one_is_saved,
+        a_fleet_orders_a_neighbours_tags_by_its_own_publishes,
+        publishing_a_tag_again_in_another_site_does_not_move_it,
         a_fleets_purge_does_not_follow_a_site_into_another_fleet,
         a_founder_that_returns_under_another_name_no_longer_retires_for_all,
         a_purge_spares_the_files_of_a_claim_whose_hold_is_lost,

@@ -1,7 +1,6 @@
 """A team's quota follows its work into a guest, and its log shows what others do to that work."""
 
-import pytest
-
+from tests.support.clusters.api import Http
 from tests.support.clusters.local import eventually, publish
 from tests.support.clusters.sites import MIXED, await_state, run_in
 from tests.support.clusters.teams import client_with
@@ -19,13 +18,20 @@ def test_a_forwarded_start_keeps_to_its_teams_quota_in_a_guest(up):
             assert [each.state is State.REFUSED for each in starts] == [False, True, True]
 
 
-@pytest.mark.xfail(strict=True, reason="a repair is logged only if the version was known to be damaged")
 def test_a_repair_of_a_version_that_seems_sound_is_logged(up):
     lab = up(controllers=1, machines=1)
     folder = publish(lab, "chat:1", warm=0)
     with lab.client() as admin, client_with(lab, admin.make_token("operator", "admin").token) as operator:
         operator.publish("chat:1", folder, repair=True)
         assert [each.action for each in admin.changes() if each.principal == "operator"] == ["publish"]
+        files = [
+            {"path": f.path, "bytes": f.bytes, "sha256": f.sha256} for f in admin.get_version("chat:1").files
+        ]
+        for name, logged in (("chat:1", 3), ("chat:2", 1)):
+            for _ in range(2):
+                reply = Http(lab)("PUT", f"/v1/versions/{name}", {"files": files}, Idempotency_Key=name)
+                assert reply.status == 200
+            assert sum(each.target == name for each in admin.changes()) == logged
 
 
 def test_a_team_sees_a_repair_and_writes_to_its_start_and_its_quota(up):

@@ -134,12 +134,10 @@ async def logged(
     detail = " ".join(f"{field}={given[field]}" for field in _DETAILS if field in given)
     subject = _SUBJECTS.get(route.path.split("/")[2], "version" if named == "version" else "other")
     team = target if action == "team" else ""
-    if named == "id" or action == "publish":
+    if named == "id":
         await api.catch_up()
     if named == "id" and (start := api.state.starts.get(target)):
         team = team_of(start, api.state.teams)
-    if action == "publish" and (saved := api.state.versions.get(target)) and saved.origin_broken:
-        kind = None  # A repair saves nothing.
 
     def is_own(command: commands.Command) -> bool:
         is_import = isinstance(command, commands.SaveVersion) and command.manifest.version != target

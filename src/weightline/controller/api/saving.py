@@ -6,7 +6,7 @@ that was never committed commits it. The origin may be set back, so a site also 
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from contextlib import suppress
 from typing import NoReturn
 
@@ -29,7 +29,7 @@ from weightline.records.names import shown
 from weightline.records.parts import check_parts, check_repeats, in_order
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import owner_of
-from weightline.records.versions import Terms
+from weightline.records.versions import Terms, Version
 from weightline.records.views import VersionBody
 from weightline.sites.witnesses import Offer
 
@@ -162,8 +162,20 @@ async def _base_of(api: Api, body: VersionBody) -> Manifest | None:
 
 async def take_key(api: Api, version: str, key: str) -> None:
     """For a save of a version that is saved already. Like any write, it leaves its key to no other."""
+    await _unless_key_is_spent(_reserve(api, version, key))
+
+
+async def save_again(api: Api, saved: Version, key: str | None) -> None:
+    """Logs a publish of a saved version. If that is the fleet's first of a neighbour's, it places the tag."""
+    save = Claim.of(saved).to_save(0, saved.retired, saved.purged)
+    if saved.taken_in_at and saved.claimant.site not in api.state.sites and not saved.origin_broken:
+        save = replace(save, republished_at=time_of_save(api.state, saved.name, api.core.now()))
+    await _unless_key_is_spent(api.core.submit(save, key))
+
+
+async def _unless_key_is_spent(commit: Awaitable[object]) -> None:
     try:
-        await _reserve(api, version, key)
+        await commit
     except WeightlineError as error:
         if error.reason.code is not Code.KEY_CONFLICT and error.reason.cause != OUT_OF_TIME:
             raise

@@ -18,7 +18,14 @@ from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.refusals import final_under, use_up
 from weightline.controller.api.routes import Lane, Routes
-from weightline.controller.api.saving import check_stated_terms, finish_save, save_new, take_key, terms_of
+from weightline.controller.api.saving import (
+    check_stated_terms,
+    finish_save,
+    save_again,
+    save_new,
+    take_key,
+    terms_of,
+)
 from weightline.controller.api.version_lists import page_of_versions
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.controller.leader.audit import SAVE_WAITS_S
@@ -152,11 +159,13 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         with suppress(TimeoutError):
             await within(api.core.audit.mend_record(saved), SAVE_WAITS_S)
     if saved and (saved.purged or not saved.origin_broken):
+        await save_again(api, saved, key)
         return api.render.version(saved)
     await api.core.audit.settle({sha256 for _, _, sha256 in files})
     if saved:
         await api.core.origin.complete_manifest(version, files, body.folders)
         await api.core.audit.examine(version)
+        await save_again(api, saved, key)
     else:
         try:
             await save_new(api, version, files, body, terms, key)

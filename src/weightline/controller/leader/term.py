@@ -302,7 +302,10 @@ class Term:
             asked = BuryStarts(given_back(asked.ids, asked.spec, refusal, now))
         if earlier:
             # The name is claimed by now, so it is too late to refuse. Saving twice changes nothing.
-            return self._apply(submit, now)
+            if not earlier.body_digest:
+                used[earlier.name] = replace(earlier, body_digest=digest)
+                changes.append(used[earlier.name])
+            return self._apply(replace(submit, change=None) if earlier.body_digest else submit, now)
         brief = _needs_no_lasting_key(submit, now) or not self._history.has_room_for_calls
         if brief and not _may_be_brief(submit, now):
             return Outcome(refusal=_KEYS_FULL)
@@ -331,9 +334,8 @@ class Term:
 
     def _apply(self, submit: Submit, now: float) -> Outcome:
         command, scheduler = submit.command, self._scheduler
-        is_repeat = isinstance(command, SaveVersion) and command.manifest.version in scheduler.state.versions
         outcome = scheduler.submit(command, now)
-        if submit.change and not (outcome.refusal or is_repeat):
+        if submit.change and not outcome.refusal:
             scheduler.change_log.add(submit.change)
         return outcome
 

@@ -32,6 +32,7 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
         version = replace(version, terms=command.terms, claimant=command.claimant, barred=barred)
         after_restore = command.is_new and bool(unheard_machine(cache.state))
         version = replace(version, after_restore=after_restore, republished_at=command.republished_at)
+        version = replace(version, taken_in_at=0.0 if command.republished_at else command.taken_in_at)
         ruling = cache.state.rulings.get(version.name) or Ruling(version.name)
         purged = command.purged or ruling.purged
         cache.write(replace(version, retired=command.retired or ruling.binding or purged, purged=purged))
@@ -40,6 +41,8 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
         raise WeightlineError(
             Code.VERSION_CONFLICT, f"version {saved.name} is already saved with other bytes; choose a new tag"
         )
+    elif command.republished_at and saved.taken_in_at and not saved.retired:
+        cache.write(replace(saved, republished_at=command.republished_at, taken_in_at=0.0))
 
 
 def unadmitted(cache: SchedulerCache, spec: StartSpec) -> Reason | None:
