@@ -15,8 +15,8 @@ In both cases the writes that they acknowledge are dropped later, and nothing on
 | Let the side with the majority win when the cut heals | The other side has acknowledged writes too, so it only moves the loss |
 | **Leave the list of controllers and the generation at the origin, and look when in doubt** | Chosen |
 
-A lone controller looks for up to 2 s before it opens, and goes on looking until the origin has answered. Any controller looks once a second while another is absent. A cluster whose controllers are all present never looks.
-A later generation at the origin only stops the members. The usual rule then keeps the catalog closed until everybody is back or an operator accepts the loss, so no new state or command was needed.
+A lone controller looks for up to 2 s before it opens, and goes on looking until the origin has answered. Any controller looks once a second while another is absent. A cluster whose controllers are all present looks only at its start.
+A later generation at the origin only stops the members. The usual rule then keeps the catalog closed until that generation is heard or an operator accepts the loss, so no new state or command was needed.
 
 The controller that is asked to go on without a silent majority now also checks that it is not the one that is cut off. A machine must be calling it, or the origin must answer, or the client must have had its connections to the others refused.
 

@@ -10,8 +10,8 @@
 
 **Tried and dropped.** Refusing while the catalog has no versions, on paper. It is the first publish that brings evictions.
 
-**Test.** `test_a_version_that_only_the_origin_remembers_is_checked_like_any_other` in `tests/system/origin/test_departures.py`.
+**Test.** `test_a_version_whose_claim_is_lost_is_still_known_by_its_spare` in `tests/contract/origin/test_purge.py`, and `test_a_version_that_only_the_origin_remembers_is_checked_like_any_other` in `tests/system/origin/test_departures.py`.
 
-**Cost.** A copy of an unknown version cannot go while the origin is away, and one with no record costs a listing of the versions. If the origin has lost the record too, the copy still counts as another cluster's.
+**Cost.** A copy of an unknown version cannot go while the origin is away, and one with no record costs a listing of the versions. If the origin has lost the record and its spare too, no restore could save the version again, and the copy still counts as another cluster's.
 
 **Scripts.** None.

@@ -40,7 +40,7 @@ class Beacon:
     async def run(self) -> None:
         rejoin, has_looked = self._replica.rejoin, False
         while True:
-            if rejoin.absent(monotonic()) or not (has_looked or self._replica.members[1:]):
+            if rejoin.absent(now := monotonic()) or rejoin.is_left_behind(now) or not has_looked:
                 has_looked |= await self.look()
             if (fence := self._catalog.fence) and fence.leader == rejoin.name:
                 await self.tell()

@@ -124,6 +124,8 @@ class Core:
         self._sessions = agents.AgentSessions(
             clock, catalog, self._health, self._relay, self._submitter.submit
         )
+        self._sessions.revocations.sign = lambda content: self.sites.home.trust.sign(content)
+        self._sessions.on_still_revoked = self.recovery.hear_revocations
         self._balancer = Balancer(clock, catalog, mesh, self._health, self._sessions, self.telemetry)
         self._questions = Questions(mesh, self._sessions, self.telemetry, rng)
         holders = Holders(catalog, self.telemetry, self._questions.ask, self.origin)

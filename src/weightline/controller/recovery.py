@@ -2,10 +2,10 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from functools import reduce
-from itertools import filterfalse
+from itertools import filterfalse, islice
 from time import monotonic
 
 from msgspec.structs import replace
@@ -16,9 +16,10 @@ from weightline.common.config import ControllerConfig
 from weightline.controller.beacon import Beacon
 from weightline.controller.chores import Chore
 from weightline.controller.lasting_lists import LastingLists
+from weightline.controller.sessions.revocations import proved_by
 from weightline.controller.submitter import Submitter
 from weightline.etcd import lasting
-from weightline.etcd.lasting import Finding, Kept, Lasting, Serial, Setting
+from weightline.etcd.lasting import Cordon, Detached, Finding, Kept, Lasting, Serial, Setting
 from weightline.etcd.restored_deployments import late_recalls
 from weightline.origin import neighbours
 from weightline.origin.bucket import Gone
@@ -30,10 +31,11 @@ from weightline.policy.sites import membership
 from weightline.policy.sites.places import is_guest
 from weightline.policy.state import CatalogState, Transition
 from weightline.records import commands
+from weightline.records.attachments import Attachment
 from weightline.records.catalog import AWAITING_FACTS
 from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.levels import LEVEL, SITES_LEVEL
-from weightline.records.machines import Enrolment
+from weightline.records.machines import Duty, Enrolment, Machine
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import MOST_RULINGS
 from weightline.records.sites import NO_ORIGIN, Site
@@ -53,6 +55,7 @@ _DRILL_LOOKS_S = 10.0
 _SECURE_S = 4.0
 _TRY_S = 2.0
 _SECURE_TRIES = 3
+_MOST_PROOFS = 1_000
 _DRILL_NOTICE = (
     "this cluster is a drill: it only reads the origin, commands none of the machines in its backup, "
     "and can never go into service"
@@ -84,6 +87,7 @@ class Recovery:
         self._serials: tuple[int, dict[str, str]] | None = None
         self._problem = self._upload_problem = ""
         self._has_no_keeper = False
+        self._read_proofs: set[bytes] = set()
         self._recalled = asyncio.Event()
         self.beacon = Beacon(catalog, origin.bucket, self._id_at_origin)
         catalog.replica.before_opening_alone = self._look_for_other_controllers
@@ -122,6 +126,11 @@ class Recovery:
         catalog = self._catalog
         facts = lasting.facts_in(catalog.cluster, (new for _, new in transitions))
         seen = catalog.generation, catalog.revision
+        # What vanishes as a new generation is loaded was lost, and not detached.
+        if self._serials and self._serials[0] == catalog.generation and catalog.format >= LEVEL:
+            detached = dict(_detaches_in(catalog.state, transitions, seen))
+            cordons = dict(_cordons_in(transitions, self._lasting.cordons, seen))
+            facts = replace(facts, detached=detached, cordons=cordons)
         if (header := (catalog.generation, catalog.serials)) != self._serials:
             self._serials, serials = header, {name: Serial(seen, each) for name, each in header[1].items()}
             facts = facts.merged(Lasting(serials=serials, predecessors=catalog.predecessors))
@@ -166,6 +175,13 @@ class Recovery:
     def remember(self, facts: Lasting) -> None:
         self._unsaved.append(facts)
         self._saving.request()
+
+    def hear_revocations(self, proofs: tuple[bytes, ...]) -> None:
+        """Machines remember what old folders lack, and what the origin may be too far away to tell."""
+        unread = [each for each in proofs[-_MOST_PROOFS:] if each not in self._read_proofs]
+        if revoked := proved_by(unread, self._sites.home.trust.read_own):
+            self._read_proofs = {*unread, *islice(self._read_proofs, _MOST_PROOFS)}
+            self.remember(Lasting(revoked=revoked))
 
     async def secure(self) -> None:
         """Call it between a commit and its acknowledgement, so that a restore repeats what was acknowledged.
@@ -300,7 +316,7 @@ class Recovery:
                 saved = self._catalog.state.versions
                 retired, purged = each.retired.difference(saved), each.purged.difference(saved)
                 theirs = replace(each.without_keys(), revoked=frozenset(), retired=retired, purged=purged)
-                facts = facts.merged(replace(theirs, settings={}))
+                facts = facts.merged(replace(theirs, settings={}, detached={}, cordons={}))
         return facts
 
     async def _save(self, versions: list[Saved], facts: Lasting) -> None:
@@ -378,7 +394,7 @@ class Recovery:
         # A leader of level 2 would take a released key for the machine's own.
         facts = facts if catalog.format >= 3 else replace(facts, released=frozenset())
         if catalog.format >= LEVEL:
-            yield from late_recalls(catalog.state, facts.settings, catalog.generation)
+            yield from late_recalls(catalog.state, facts, catalog.generation)
         yield from _commands_for(facts, catalog.state, catalog.generation)
 
     async def _repeat(self, lost: Iterator[commands.Command]) -> bool:
@@ -461,12 +477,40 @@ def _settings_in(transitions: list[Transition], seen: tuple[int, int]) -> Iterat
             if (
                 type(old) is not Deployment
                 or old.restored
-                or (old.spec, old.canary) != (new.spec, new.canary)
+                or (old.spec, old.canary, old.id) != (new.spec, new.canary, new.id)
             ):
                 set_at = (new.revision[0], new.revision[1]) if new.revision else seen
-                yield new.name, Setting(set_at, lasting.release_digest(new))
+                yield new.name, Setting(set_at, lasting.release_digest(new), new.id)
         elif type(old) is Deployment and new is None and old.name in deleted:
             yield old.name, Setting(seen, "")
+
+
+def _detaches_in(
+    state: CatalogState, transitions: list[Transition], seen: tuple[int, int]
+) -> Iterator[tuple[str, Detached]]:
+    """Those that went with their target need no fact of their own."""
+    for old, new in transitions:
+        if type(old) is Attachment and new is None:
+            deployment = None if old.target.is_start else state.deployments.get(old.target.name)
+            if deployment.id <= old.revision if deployment else old.target.name in state.starts:
+                yield old.name, Detached(seen, max(old.revision, seen[:1]))
+
+
+def _cordons_in(
+    transitions: list[Transition], known: Mapping[str, Cordon], seen: tuple[int, int]
+) -> Iterator[tuple[str, Cordon]]:
+    """A drain with a deadline is its agent's to announce again. A name may pass to another machine."""
+    for old, new in transitions:
+        if type(new) is Machine:
+            was_set = (
+                _is_cordoned(old) if type(old) is Machine else new.name in known and known[new.name].is_set
+            )
+            if _is_cordoned(new) != was_set:
+                yield new.name, Cordon(seen, _is_cordoned(new))
+
+
+def _is_cordoned(machine: Machine) -> bool:
+    return (machine.resumes or machine.duty) is not Duty.ACTIVE
 
 
 def _commands_to_flag(facts: Lasting, state: CatalogState) -> Iterator[commands.Command]:

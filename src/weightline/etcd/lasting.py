@@ -20,7 +20,7 @@ from weightline.common.config import ControllerConfig
 from weightline.common.files import write_secret
 from weightline.policy.sites import membership
 from weightline.records.anywhere import Dealings
-from weightline.records.base import Data
+from weightline.records.base import Data, Stamp
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment
 from weightline.records.retention import Retention
@@ -29,6 +29,7 @@ from weightline.records.sites import Site
 from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import Damage, Version
 
+DETACHES_KEPT = 10_000
 _DRILL = "drill-"
 log = logging.getLogger(__name__)
 
@@ -91,6 +92,21 @@ class Setting(Data, order=True):
     seen: tuple[int, int]
     digest: str
     """Empty once the deployment is deleted."""
+    id: Stamp = ()
+
+
+class Detached(Data, order=True):
+    """An attachment's name was given up. What was asked under it up to `revision` is void."""
+
+    seen: tuple[int, int]
+    revision: Stamp
+
+
+class Cordon(Data, order=True):
+    """Whether an operator's last word on a machine was a cordon or a drain."""
+
+    seen: tuple[int, int]
+    is_set: bool
 
 
 def release_digest(deployment: Deployment | None) -> str:
@@ -100,7 +116,7 @@ def release_digest(deployment: Deployment | None) -> str:
     return blake3(json.encode((release, deployment.canary), order="sorted")).hexdigest(16)
 
 
-_Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting, float)
+_Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting, Detached, Cordon, float)
 _Merging = TypeVar("_Merging", Ruling, Retention, Team, NamedToken)
 
 
@@ -119,6 +135,9 @@ class Lasting(Data):
     serials: dict[str, Serial] = {}
     findings: dict[str, Finding] = {}
     settings: dict[str, Setting] = {}
+    cordons: dict[str, Cordon] = {}
+    detached: dict[str, Detached] = {}
+    """The latest `DETACHES_KEPT`."""
     places: dict[str, float] = {}
     """The `republished_at` of each version that has one, since the origin's claim is another cluster's."""
     released: frozenset[tuple[str, str]] = frozenset()
@@ -150,6 +169,10 @@ class Lasting(Data):
         revoked = (replace(token, revoked=True) for token in self.revoked_tokens.values())
         return [*self.retention.values(), *self.teams.values(), *revoked]
 
+    @property
+    def cordoned(self) -> set[str]:
+        return {name for name, each in self.cordons.items() if each.is_set}
+
     def rulings_among(self, sites: dict[str, Site]) -> dict[str, Ruling]:
         """Rulings are a fleet's. A list from after a move to another fleet has those that still hold."""
         return {} if membership.has_moved(self.sites, sites) else self.rulings
@@ -175,6 +198,8 @@ class Lasting(Data):
             serials=_latest(self.serials, newer.serials),
             findings={name: each for name, each in findings.items() if name not in purged},
             settings=_latest(self.settings, newer.settings),
+            cordons=_latest(self.cordons, newer.cordons),
+            detached=latest_detaches(_latest(self.detached, newer.detached), DETACHES_KEPT),
             places={
                 name: at for name, at in _latest(self.places, newer.places).items() if name not in purged
             },
@@ -197,6 +222,12 @@ class Lasting(Data):
 
 def _latest(some: dict[str, _Dated], others: dict[str, _Dated]) -> dict[str, _Dated]:
     return some | {name: max(each, some.get(name, each)) for name, each in others.items()}
+
+
+def latest_detaches(detached: dict[str, Detached], most: int) -> dict[str, Detached]:
+    if len(detached) <= most:
+        return detached
+    return dict(sorted(detached.items(), key=lambda each: (each[1].seen, each[0]))[-most:])
 
 
 def _joined(some: dict[str, _Merging], others: dict[str, _Merging]) -> dict[str, _Merging]:

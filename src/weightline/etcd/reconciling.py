@@ -8,11 +8,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from weightline.etcd.lasting import Lasting
-from weightline.etcd.restored_deployments import restored_deployments
+from weightline.etcd.restored_deployments import detached_among, restored_deployments
 from weightline.policy.sites import membership
 from weightline.policy.sites.quorum import scopes_of
 from weightline.policy.state import CatalogState
-from weightline.records.attachments import Binding
+from weightline.records.attachments import Attachment, Binding
 from weightline.records.catalog import Change, Deletion
 from weightline.records.machines import Duty, Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, Reason
@@ -43,7 +43,8 @@ class Restoration:
         facts = self.lasting.merged(latest) if latest.cluster == self.lasting.cluster else self.lasting
         # A list may be older than the backup.
         settings = {name: each for name, each in facts.settings.items() if each.seen > self.made}
-        return replace(facts, settings=settings)
+        cordons = {name: each for name, each in facts.cordons.items() if each.seen > self.made}
+        return replace(facts, settings=settings, cordons=cordons)
 
 
 def reconcile(
@@ -72,13 +73,14 @@ def reconcile(
         elif start.reload:
             # Its server may have taken this release and later ones since, and be getting traffic.
             yield replace(start, reload=None, has_turn=False)
+    cordoned = facts.cordoned
     for name, machine in state.machines.items():
         # Another cluster's generations say nothing of which of this cluster's agents is the later.
         generation = machine.generation if lost_keys is None else 0
         # An agent that still has a deadline announces it again.
         changed = replace(
             machine,
-            duty=_undrained(machine.duty),
+            duty=_undrained(machine.duty, name in cordoned),
             generation=generation,
             deadline=None,
             notice="",
@@ -94,11 +96,13 @@ def reconcile(
         # Its machine may have got copies since, and any list that it sends is newer.
         yield Deletion(Inventory, name) if name in forgotten else replace(inventory, sequence=0, partial=True)
     awaits_facts = may_lack_facts or state.deleted_deployments.awaits_facts
+    detached = detached_among(state, facts.detached)
+    yield from (Deletion(Attachment, name) for name in sorted(detached))
     for binding in state.bindings.values():
-        if awaits_facts or binding.version in facts.retired:
+        if awaits_facts or binding.version in facts.retired or binding.attachment in detached:
             # It would order a load, although it may have been detached. A server that has it will say so.
             yield Deletion(Binding, binding.name)
-    yield from restored_deployments(state, facts.settings, now, awaits_facts)
+    yield from restored_deployments(state, facts, now, awaits_facts)
     for version in state.versions.values():
         if (updated := _version(version, facts)) != version:
             yield updated
@@ -118,9 +122,9 @@ def _version(version: Version, facts: Lasting) -> Version:
     return version
 
 
-def _undrained(duty: Duty) -> Duty:
+def _undrained(duty: Duty, is_cordoned: bool) -> Duty:
     """A drain may have been ended since, and would stop the newer servers."""
-    return Duty.CORDONED if duty is Duty.DRAINING else duty
+    return Duty.CORDONED if is_cordoned or duty is Duty.DRAINING else duty
 
 
 def _enrolments(
@@ -130,7 +134,7 @@ def _enrolments(
     revoked, enrolled, released, lost = map(
         _by_name, (facts.revoked, facts.keys, facts.released, lost_keys or ())
     )
-    enrolments, forgotten = [], set()
+    enrolments, forgotten, cordoned = [], set(), facts.cordoned
     for name in sorted({*state.enrolments, *revoked, *enrolled, *released, *lost}):
         each = state.enrolments.get(name) or Enrolment(name, None)
         alive = state.is_alive(name)
@@ -154,7 +158,9 @@ def _enrolments(
             each = replace(each, credential=key, for_pods=facts.enrolled[key].for_pods)
         # It may have been at work since, although there is no live record of it.
         unheard = bool(is_later) or not (alive or replace(each, unheard=False).is_forgotten)
-        enrolments.append(replace(each, unheard=unheard, duty=_undrained(each.duty)))
+        is_new = bool(each.credential or each.released_key) and name not in state.machines
+        duty = _undrained(each.duty, is_new and name in cordoned)
+        enrolments.append(replace(each, unheard=unheard, duty=duty))
     return enrolments, forgotten
 
 

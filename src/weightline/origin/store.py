@@ -341,9 +341,10 @@ class Origin:
 
     async def record_of(self, version: str) -> tuple[Claim, bool] | None:
         """With whether it was purged. None only if a listing bears out that the name was never saved here."""
-        if claim := (await self.sure_claim_of(version))[0]:
-            return claim, await self.is_purged(version)
-        return None
+        claim, key = (await self.sure_claim_of(version))[0], layout.version_key(version)
+        with suppress(Gone):
+            claim = claim or Claim.read(key, await self.bucket.get(layout.spare_key(key)))
+        return (claim, await self.is_purged(version)) if claim else None
 
     async def sure_claim_of(self, version: str) -> tuple[Claim | None, bool]:
         """With whether the name has been claimed, as the notes beside a lost claim still show."""

@@ -361,6 +361,8 @@ def trouble_of(start: Start, silent: bool, held: Holding | None) -> Reason | Non
         return start.reason
     if start.state is State.RUNNING and held.phase in (Phase.STOPPING, Phase.EXITED):
         return held.reason or Reason(Code.SERVER_EXITED, f"the server on {start.machine} is ending")
+    if held.was_draining:
+        return Reason(Code.NOT_READY, "it was draining when the catalog was restored")
     if start.has_turn or held.spec.version != start.spec.version or (held.loads and held.is_reloading):
         return held.reason if held.reason and held.reason.cause in LEFTOVER_CAUSES else RELOADING
     return held.reason or start.preemption

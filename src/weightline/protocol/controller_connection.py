@@ -24,6 +24,7 @@ from weightline.protocol.messages import (
     Hello,
     Rejection,
     Revoked,
+    StillRevoked,
     ToAgent,
     Welcome,
 )
@@ -84,6 +85,7 @@ class ControllerConnection:
         self.revoked: set[str] = set()
         """Credentials that may no longer read weights. It changes with a Welcome or a Revoked."""
         self._revoked_digest = 0
+        self._proofs: list[bytes] = []
         self._configured = self._controllers = tuple(controllers)
         self._context = context
         self._network = network
@@ -278,12 +280,21 @@ class ControllerConnection:
                 self._bar(message.barred)
                 self._on_message(message)
             case Revoked():
+                self._keep_proof(message)
                 kept = () if message.whole else self.revoked.difference(message.expired)
                 self.revoked, self._revoked_digest = {*kept, *message.added}, message.digest
                 self._on_message(message)
             case _ if self.welcomed:
                 self._has_orders |= isinstance(message, Orders)
                 self._on_message(message)
+
+    def _keep_proof(self, message: Revoked) -> None:
+        """A controller that sends none would not understand the answer."""
+        if message.whole and message.proof:
+            if self._active and self._proofs and not self.revoked.issubset(message.added):
+                self._active.channel.send(StillRevoked(tuple(self._proofs)))
+            self._proofs = []
+        self._proofs += filter(None, [message.proof])
 
     def _bar(self, names: tuple[str, ...]) -> None:
         self.barred.update(names)

@@ -68,6 +68,14 @@ class Revoked(Data, tag="revoked"):
     added: tuple[str, ...] = ()
     expired: tuple[str, ...] = ()
     whole: bool = False
+    proof: bytes = b""
+    """`added`, as a controller has signed it."""
+
+
+class StillRevoked(Data, tag="still_revoked"):
+    """Answers a whole list that lacks what earlier ones had, as after a restore, with their proofs."""
+
+    proofs: tuple[bytes, ...]
 
 
 class Rejection(Data, tag="rejection"):
@@ -229,7 +237,19 @@ class Admitted(Data, tag="admitted"):
     passage: Passage
 
 
-FromAgent = Hello | Heartbeat | Report | Inventory | Answer | Claim | GivingUp | Proving | Visited | Leave
+FromAgent = (
+    Hello
+    | Heartbeat
+    | Report
+    | Inventory
+    | Answer
+    | Claim
+    | GivingUp
+    | Proving
+    | Visited
+    | Leave
+    | StillRevoked
+)
 ToAgent = (
     Welcome
     | Revoked

@@ -1,5 +1,7 @@
 """Starts that one site was asked for and that any site may run."""
 
+from hashlib import blake2b
+
 from weightline.records.base import Data
 from weightline.records.reasons import Reason
 from weightline.records.starts import CopySource, Start, StartSpec, State
@@ -19,6 +21,10 @@ def asked_id(own_id: str, site: str) -> str:
 def asker_of(start_id: str) -> str:
     """The site that was asked for this replica with `anywhere`, or nothing."""
     return start_id[_OWN_ID_LENGTH + 1 :]
+
+
+def request_of(key: str) -> str:
+    return blake2b(key.encode(errors="replace"), digest_size=12).hexdigest()
 
 
 class Tier(Data):
@@ -79,6 +85,12 @@ class Split(Data, tag="split"):
     generation: int
     shares: tuple[Share, ...] = ()
     """Only ever added to. A replica is in a later share only if the earlier site has refused it for good."""
+    lost_request: str = ""
+    """`request`, for a split that was made up from a running start whose key is lost."""
+
+    @property
+    def request(self) -> str:
+        return request_of(self.key) if self.key else self.lost_request
 
 
 class RemoteStart(Data, tag="remote"):

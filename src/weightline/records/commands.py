@@ -198,6 +198,8 @@ class RecallDeployments(Data, tag=True):
     deleted: dict[str, Stamp]
     is_last: bool = False
     """The catalog now has every lasting fact."""
+    detached: dict[str, Stamp] = {}
+    """By attachment, the latest revision that is void."""
 
 
 class Attach(Data, tag=True):
@@ -388,6 +390,7 @@ class TakeShare(CreateStarts, tag=True):
     """Kept with the key, for the asker."""
     generation: int = 0
     askers_generation: int = 0
+    request: str = ""
 
 
 class MoveStarts(Data, tag=True):

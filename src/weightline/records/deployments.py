@@ -296,6 +296,8 @@ class DeletedDeployments(Data, tag="deleted_deployments"):
     """The latest attachments that were detached while a server might have them off the record."""
     stopped: tuple[tuple[str, str], ...] = ()
     """Likewise the latest versions that were stopped, each with the team whose starts were meant, if any."""
+    voided: dict[str, Stamp] = {}
+    """By attachment, the latest revision that a lost write has detached."""
     changed_at: dict[str, Stamp] = {}
     """When each deployment that the backup lacks was last given a release."""
     restored: bool = False

@@ -70,6 +70,9 @@ class Holding(Data):
     deployment_id: Stamp = ()
     attachments: tuple[Attachment, ...] = ()
     """What was asked of its loads, where the orders show that the catalog has lost that."""
+    request: str = ""
+    was_draining: bool = False
+    """Earlier orders had begun its drain, and the present ones show that the catalog has lost that."""
 
     @property
     def is_reloading(self) -> bool:

@@ -299,6 +299,8 @@ class Start(Data, tag="start"):
     """Its deployment has been deleted, so it is nothing to a later one of that name."""
     given_back: bool = False
     """It was refused to the site that was asked for it, which may have had it run elsewhere."""
+    request: str = ""
+    """A hash of the key of its request for `anywhere`. Its machine keeps that through any restore."""
 
     @property
     def is_hidden(self) -> bool:

@@ -13,7 +13,7 @@ from tests.support.origin.pauses import Pauses
 from tests.support.origin.stand_in import listing, noise, read_all, save, write_folder
 from weightline.controller.purging import delete_files
 from weightline.etcd.lasting import Lasting
-from weightline.origin.layout import Claim, holds_folder
+from weightline.origin.layout import Claim, holds_folder, version_key
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
 
@@ -29,6 +29,14 @@ async def test_only_unshared_bytes_go(origin, tmp_path):
     assert await read_all(origin.reader(), new.files) == SHARED
     assert await writer.purge(new, []) == new.bytes
     assert origin.objects() == origin.objects("versions")
+
+
+async def test_a_version_whose_claim_is_lost_is_still_known_by_its_spare(origin, tmp_path):
+    writer = origin.writer()
+    await save(writer, "m:1", write_folder(tmp_path / "m", SHARED))
+    await writer.keep_spare(claim := await writer.claim_of("m:1"))
+    await writer.bucket.delete(version_key("m:1"))
+    assert await writer.record_of("m:1") == (claim, False)
 
 
 async def test_a_version_that_the_catalog_forgot_is_spared_and_found_again(origin, tmp_path):

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.support.simulation.restores import Restores
+from weightline.etcd.restored_deployments import late_recalls
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records import commands
 from weightline.records.attachments import Target
@@ -162,3 +163,61 @@ def test_a_replica_that_stands_in_for_a_late_one_does_not_raise_the_count(old_ag
     fleet.cut = set()
     fleet.run(20)
     assert len(fleet.adapters()) == 1
+
+
+@pytest.mark.parametrize("is_origin_away", [False, True])
+@pytest.mark.parametrize("on_start", [False, True])
+@pytest.mark.parametrize("is_attached_again", [False, True])
+def test_one_that_was_detached_since_the_backup_stays_detached(
+    old_agents, is_origin_away, on_start, is_attached_again
+):
+    fleet = serving(old_agents)
+    target = Target(min(fleet.servers()), is_start=True) if on_start else CHAT
+    attach(fleet, "sql:1", to=target)
+    backup = fleet.back_up()
+    fleet.submit(commands.Detach(target, "sql"))
+    fleet.run(15)
+    if is_attached_again:
+        attach(fleet, "sql:2", to=target)
+    before = fleet.adapters(), hooks(fleet)
+    fleet.restore(backup, with_facts=not is_origin_away, awaits_facts=is_origin_away)
+    fleet.run(20)
+    for recall in late_recalls(fleet.catalog, fleet.facts, fleet.generation):
+        fleet.submit(recall)
+    fleet.submit(commands.RecallDeployments({}, {}, is_last=True))
+    fleet.run(20)
+    assert (fleet.adapters(), hooks(fleet)) == before
+    assert not any(late_recalls(fleet.catalog, fleet.facts, fleet.generation))
+    if not is_attached_again:
+        attach(fleet, "sql:1", to=target)
+        assert set(fleet.adapters().values()) == {"sql:1"}
+
+
+def test_a_machine_that_missed_a_lost_detach_does_not_bring_it_back(old_agents):
+    fleet = serving(old_agents)
+    backup = fleet.back_up()
+    attach(fleet, "sql:1")
+    fleet.cut = {"m1"}
+    fleet.submit(commands.Detach(CHAT, "sql"))
+    fleet.run(3)
+    fleet.restore(backup)
+    fleet.cut = set()
+    fleet.run(20)
+    # An agent that keeps no wishes cannot say when its load was asked for, so that one stays.
+    assert bool(fleet.adapters()) == old_agents
+
+
+def test_a_namesake_gets_none_of_the_deleted_deployments(old_agents):
+    fleet = serving(old_agents)
+    attach(fleet, "sql:1")
+    backup = fleet.back_up()
+    fleet.submit(commands.DeleteDeployment("chat"))
+    fleet.change(version="a:1", replicas=1, drain_s=0)
+    fleet.cut, before = {name for name, agent in fleet.agents.items() if agent.servers}, hooks(fleet)
+    fleet.restore(backup)
+    fleet.run(18)
+    fleet.change(version="a:1", replicas=4)
+    started = fleet.servers()
+    fleet.cut = set()
+    fleet.run(30)
+    assert hooks(fleet) == before and len(fleet.servers().keys() & started.keys()) == 4

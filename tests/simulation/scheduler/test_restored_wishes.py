@@ -205,12 +205,10 @@ def test_a_deletion_that_is_recalled_late_stops_what_the_backup_has_started(is_s
     fleet.run(5)
     fleet.restore(backup, with_facts=False)
     fleet.change(**{"replicas": 3} if is_scaled else {})
-    (recall,) = late_recalls(fleet.catalog, fleet.facts.settings, fleet.generation)
+    (recall,) = late_recalls(fleet.catalog, fleet.facts, fleet.generation)
     fleet.submit(recall)
     fleet.run(10)
-    assert not fleet.servers() and not any(
-        late_recalls(fleet.catalog, fleet.facts.settings, fleet.generation)
-    )
+    assert not fleet.servers() and not any(late_recalls(fleet.catalog, fleet.facts, fleet.generation))
 
 
 def test_a_machine_that_is_dead_only_in_the_backup_is_awaited():
@@ -291,6 +289,7 @@ def test_a_count_does_not_prefer_the_servers_that_were_draining(old_agents, with
     fleet.restore(backup, with_facts)
     fleet.run(after_s)
     fleet.change(replicas=2, drain_s=0)
+    fleet.run(90 * bool(after_s and not old_agents))  # Their drain has begun again.
     # With no wish, nothing says which of the two releases is meant.
     assert fleet.servers() == {id: each for id, each in before.items() if old_agents or each == "a:1"}
     fleet.change(replicas=0)
@@ -308,6 +307,7 @@ def test_a_server_that_was_draining_costs_no_canary_its_limit(with_facts):
     fleet.restore(backup, with_facts)
     fleet.run(5)
     fleet.change(version="a:3", replicas=3, drain_s=0)
+    fleet.run(90)
     assert fleet.versions() == ["a:1"] * 2 + ["a:3"]
 
 
@@ -361,7 +361,7 @@ def test_nothing_starts_until_the_origin_has_said_what_was_retired_or_deleted(wa
     start = commands.CreateStarts("key", fleet.chat.spec, 1)
     assert fleet.submit(start).cause == fleet.chat.reason.cause == "recovering_retirements"
     assert not fleet.servers()
-    for recall in late_recalls(fleet.catalog, fleet.facts.settings, fleet.generation):
+    for recall in late_recalls(fleet.catalog, fleet.facts, fleet.generation):
         fleet.submit(recall)
     fleet.submit(commands.RecallDeployments({}, {}, is_last=True))
     fleet.run(10)
@@ -393,3 +393,86 @@ def test_no_version_is_retired_while_a_deployment_that_the_backup_lacks_may_run_
     fleet.cut = set()
     fleet.run(10)
     assert fleet.submit(commands.RetireVersion("a:2")) is None
+
+
+@pytest.mark.parametrize("is_in_backup", [True, False])
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("do_agents_restart", [False, True])
+def test_a_server_that_was_draining_never_serves_again(is_in_backup, machines, do_agents_restart):
+    fleet = Restores()
+    backups = [fleet.back_up()]
+    fleet.change(version="a:1", replicas=3, machines=machines, drain_s=60)
+    backups.append(fleet.back_up())
+    fleet.change(replicas=1)
+    (kept,) = (
+        start.name for start in fleet.catalog.starts_of_deployment["chat"].values() if start.is_serving
+    )
+    for name in fleet.agents if do_agents_restart else ():
+        fleet.restart(name)
+    fleet.restore(backups[is_in_backup])
+    fleet.run(5)
+    replicas = fleet.catalog.starts_of_deployment["chat"].values()
+    assert [start.name for start in replicas if start.is_serving] == [kept]
+    assert len(fleet.servers()) == 3 * machines
+    fleet.run(70)
+    assert len(fleet.servers()) == machines
+
+
+@pytest.mark.parametrize(("with_facts", "canary"), [(True, None), (False, None), (False, 1)])
+def test_a_late_machines_fields_win_over_the_backups_under_a_version_that_was_set_since(with_facts, canary):
+    fleet = serving(2, machines=1)
+    backup = fleet.back_up()
+    fleet.change(version="a:2", params={"size": "1"})
+    fleet.cut = {"m0"}
+    fleet.restore(backup, with_facts)
+    fleet.run(18)
+    fleet.change(version="a:3", replicas=2, canary=canary)
+    fleet.cut = set()
+    fleet.run(60)
+    specs = sorted(
+        (start.spec.version, *start.spec.params.items()) for start in fleet.catalog.starts.values()
+    )
+    assert specs == [("a:2" if canary else "a:3", ("size", "1")), ("a:3", ("size", "1"))]
+
+
+def test_a_late_machines_canary_keeps_its_share_although_its_version_was_set_since():
+    fleet = serving(3, machines=1)
+    backup = fleet.back_up()
+    fleet.change(version="a:2", canary=1)
+    before, fleet.cut = fleet.servers(), {"m0"}
+    fleet.restore(backup)
+    fleet.run(18)
+    fleet.change(version="a:2", replicas=3)
+    fleet.cut = set()
+    fleet.run(60)
+    assert fleet.servers() == before and fleet.chat.canary == 1
+
+
+def test_replicas_that_a_write_has_asked_for_outlast_the_news_of_a_namesake():
+    fleet = serving(1)
+    backup = fleet.back_up()
+    fleet.submit(commands.DeleteDeployment("chat"))
+    fleet.change(version="a:1", replicas=1, drain_s=0)
+    fleet.cut = {name for name, agent in fleet.agents.items() if agent.servers}
+    fleet.restore(backup, with_facts=False)
+    fleet.run(18)
+    fleet.change(version="a:1", replicas=4)
+    started, fleet.cut = fleet.servers(), set()
+    fleet.run(30)
+    assert len(fleet.servers().keys() & started.keys()) == 4
+
+
+@either_facts
+@pytest.mark.parametrize("after_s", [0, 18])
+def test_sending_back_what_was_read_does_not_confirm_the_backups_release(with_facts, after_s):
+    fleet = serving(2, machines=1)
+    backup = fleet.back_up()
+    fleet.change(version="a:2")
+    before, fleet.cut = fleet.servers(), {"m0"}
+    fleet.restore(backup, with_facts)
+    fleet.run(after_s)
+    read = fleet.chat
+    assert fleet.submit(commands.SetDeployment("chat", read.spec, 3, read.limits, (read.etag,))) is None
+    fleet.cut = set()
+    fleet.run(30)
+    assert fleet.versions() == ["a:2"] * 3 and before.items() < fleet.servers().items()

@@ -74,6 +74,7 @@ class Server:
     loads: dict[LoadKey, ServerLoad] = field(default_factory=dict)
     """In the order of their last requests."""
     wish: Wish | None = None
+    is_draining: bool = False
     attached: dict[str, Attachment | None] = field(default_factory=dict)
 
     @property
@@ -95,6 +96,7 @@ def _adoption(server: Server) -> events.Adoption:
         loads=tuple(loads),
         reading=READINGS[server.start.spec.runtime],
         wish=server.wish,
+        is_draining=server.is_draining,
         attached=tuple(filter(None, server.attached.values())),
     )
 
@@ -259,6 +261,7 @@ class FakeAgent:
                     assert load.step is Step.GONE or (load.step, action.load[0]) == (Step.LOADED, MAIN)
                 case actions.NoteWishes() if server := self.servers.get(action.start_id):
                     server.wish, server.attached = action.wish, server.attached | action.attached
+                    server.is_draining = action.is_draining
                 case actions.NoteWishes():
                     pass
                 case actions.BeginPrestart():

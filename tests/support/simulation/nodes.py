@@ -12,6 +12,7 @@ from tests.support.agent.fake_disk import FakeDisk
 from tests.support.simulation.catalog import Consensus, FakeCatalog
 from tests.support.simulation.clockwork import Process
 from tests.support.simulation.referee import Referee
+from tests.support.simulation.trust import FakeTrust
 from weightline.common.config import ControllerConfig, MemberConfig, OriginAccess
 from weightline.controller.clock import Clock
 from weightline.controller.core import Core
@@ -115,7 +116,7 @@ class Controller:
             network=SwitchedNetwork(self.process),
             credentials=SimpleNamespace(client_context=object),
             listen=partial(self._consensus.network.serve, config.member.address),
-            trust=SimpleNamespace(),
+            trust=FakeTrust("the cluster's"),
         )
 
 

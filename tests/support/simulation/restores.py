@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tests.support.agent.fake_agent import FakeAgent
 from tests.support.policy.scheduling import manifest
-from weightline.controller.recovery import _settings_in
+from weightline.controller.recovery import _detaches_in, _settings_in
 from weightline.etcd.lasting import Lasting, facts_in
 from weightline.etcd.reconciling import reconcile
 from weightline.policy.agent import events
@@ -128,7 +128,9 @@ class Restores:
         while chores := agent.chores():
             chores[0]()
         while self._news:
-            self.scheduler.hear(news := self._news.popleft(), self.now)
+            if isinstance(news := self._news.popleft(), Report) and self._old_agents:
+                news = replace(news, holdings=tuple(replace(h, was_draining=False) for h in news.holdings))
+            self.scheduler.hear(news, self.now)
             orders = isinstance(news, Report) and self._orders.get(news.machine)
             if orders and (adoption := adoption_for(news, orders)):
                 self._commit()
@@ -141,4 +143,5 @@ class Restores:
         self._due.update(machines_in(transitions, (Machine,)), wishes_changed(self.catalog, transitions))
         settings = dict(_settings_in(transitions, (self.generation, self.revision)))
         retired = facts_in("", (new for _, new in transitions)).retired
-        self.facts = self.facts.merged(Lasting(settings=settings, retired=retired))
+        detached = dict(_detaches_in(self.catalog, transitions, (self.generation, self.revision)))
+        self.facts = self.facts.merged(Lasting(settings=settings, retired=retired, detached=detached))

@@ -186,7 +186,8 @@ def test_an_accepted_loss_undoes_no_purge_or_revocation(up: Up, remembered_by: s
 
     eventually(lambda: remembers(cluster.layout.disk("origin"), "*catalogs*.json"))
     eventually(lambda: remembers(cluster.layout.root / "lab/config/c1", "lasting.json"))
-    cluster.fault("kill", "c1", "c2", *["origin"] * (remembered_by != "the origin"))
+    # A running agent would hand the revocation back by itself.
+    cluster.fault("kill", "c1", "c2", "m0", *["origin"] * (remembered_by != "the origin"))
     cluster.fault("restart", "c0")
     eventually(lambda: weightline_json("catalog", "status", cluster=cluster)["waiting_for"] == ["c1", "c2"])
     weightline_json("catalog", "accept-loss", "c1", "c2", cluster=cluster)

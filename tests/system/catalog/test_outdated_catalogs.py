@@ -42,6 +42,27 @@ def test_a_controller_does_not_open_alone_on_a_folder_from_before_the_cluster_gr
             assert not c0.catalog().open
 
 
+def test_a_controller_does_not_open_on_a_folder_from_before_a_restore() -> None:
+    with real_cluster(controllers=1) as cluster, client_of(cluster, "c0") as c0:
+        home, snapshot, backup = cluster.root / "c0", cluster.root / "snapshot", cluster.root / "backup"
+        eventually(lambda: any(home.glob("*/lasting.json")))
+        cluster.stop("c0")
+        shutil.copytree(home, snapshot, symlinks=True)
+        cluster.start("controller", "c0")
+        cluster.await_voters()
+        cluster.run("catalog", "backup", backup)
+        cluster.run("catalog", "restore", backup, "--discard", c0.catalog().generation)
+        eventually(lambda: any((cluster.root / "origin").rglob("*,controllers,*")))
+        restored = c0.catalog().generation
+        cluster.stop("c0")
+        shutil.rmtree(home)
+        snapshot.rename(home)
+        cluster.start("controller", "c0")
+        eventually(lambda: "from before the last restore" in notices(c0))
+        assert not c0.catalog().open
+        assert c0.accept_loss(["c0"]).generation > restored
+
+
 def test_a_majority_that_was_left_out_behind_a_cut_closes_its_catalog() -> None:
     with real_cluster() as cluster, client_of(cluster, "c0") as c0, client_of(cluster, "c1") as c1:
         eventually(lambda: len([*cluster.root.glob("c?/*/lasting.json")]) == 3)

@@ -134,14 +134,17 @@ class Supervisor:
     def note_wishes(self, order: NoteWishes) -> None:
         attached = {alias: each and json.encode(each) for alias, each in order.attached.items()}
         with suppress(OSError):  # The next agent then has an earlier revision, or none.
-            self._keeper.add_notes(wish=json.encode(order.wish), attached=attached)
+            self._keeper.add_notes(
+                wish=json.encode(order.wish), attached=attached, is_draining=order.is_draining
+            )
             self._keeper.read()
         self._keeper.sum_up()
 
     def with_wishes(self, adoption: events.Adoption) -> events.Adoption:
         notes = self._keeper.notes
         attached = tuple(json.decode(each, type=Attachment) for each in notes.attached.values())
-        return replace(adoption, wish=json.decode(notes.wish, type=Wish | None), attached=attached)
+        wish = json.decode(notes.wish, type=Wish | None)
+        return replace(adoption, wish=wish, attached=attached, is_draining=notes.is_draining)
 
     def pause(self, load: LoadKey | None) -> None:
         if self._launched.is_confined and not self._launched.clean_up:

@@ -1,5 +1,7 @@
 """Calls about deployments."""
 
+from collections.abc import Iterable
+
 from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
@@ -38,6 +40,7 @@ async def list_deployments(api: Api, query: PageQuery, viewer: Viewer = WHOLE_FL
     """List deployments by name."""
     after = query.after
     await api.catch_up_with_replicas()
+    _refuse_backups_releases(api, filter(viewer.owns, api.state.deployments))
     records = map(api.state.deployments.get, filter(viewer.owns, api.names.after(Deployment, after)))
     rendered = (api.render.deployment(record) for record in records if record)
     return await api.pacer.page(rendered, query.limit, lambda deployment: deployment.name)
@@ -47,7 +50,18 @@ async def list_deployments(api: Api, query: PageQuery, viewer: Viewer = WHOLE_FL
 async def get_deployment(api: Api, name: str) -> DeploymentView:
     """Read a deployment's desired state, and its replicas' counts by state."""
     await api.catch_up_with_replicas()
+    _refuse_backups_releases(api, [name])
     return api.render.deployment(api.deployment(name))
+
+
+def _refuse_backups_releases(api: Api, names: Iterable[str]) -> None:
+    """A program that sent back what it had read would roll today's replicas back."""
+    awaits_facts = api.state.deleted_deployments.awaits_facts
+    for known in filter(None, map(api.state.deployments.get, names)):
+        is_outdated = known.stale or (awaits_facts and not known.is_vouched_for)
+        if is_outdated and "version" not in known.named and api.render.is_unknown(known):
+            message = f"the catalog was just restored, and has yet to hear the release of {known.name}; retry"
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)
 
 
 @routes("GET /v1/deployments/{name}/releases", "read", Lane.READ)

@@ -14,6 +14,7 @@ from weightline.controller.leader.history import ONCE_KEY_PREFIX
 from weightline.origin.layout import new_id
 from weightline.policy.scheduler.scheduler import STOP_SLICE
 from weightline.records import views
+from weightline.records.anywhere import MOST_UNSTOPPED, asker_of
 from weightline.records.commands import StopStarts
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, Request, Start, State
@@ -65,9 +66,17 @@ async def stop_starts(
         _unfinished.add(task)
         task.add_done_callback(_forget)
         starts |= await asyncio.shield(task)
-    await api.remotes.pass_on_stops(starts.values())
+    await api.remotes.pass_on_stops([*starts.values(), *await _lost_elsewhere(api, body.version, viewer)])
     await _stop_lost_servers(api, starts.values())
     return await page_of(api, starts.values())
+
+
+async def _lost_elsewhere(api: Api, version: str | None, viewer: Viewer) -> list[Start]:
+    """The version's latest starts of `anywhere` that ended as lost, whose servers may run on."""
+    if version is None or not api.state.sites:
+        return []
+    ids = await api.find_starts([State.LOST], [("version", version), *viewer.terms], "", MOST_UNSTOPPED, True)
+    return await api.read_starts(list(filter(asker_of, ids)))
 
 
 async def _stop_lost_servers(api: Api, starts: Iterable[Start]) -> None:

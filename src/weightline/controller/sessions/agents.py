@@ -43,6 +43,7 @@ from weightline.protocol.messages import (
     Proving,
     Question,
     Rejection,
+    StillRevoked,
     ToAgent,
     Visited,
     Welcome,
@@ -109,6 +110,7 @@ class _Session:
     unechoed: int = 0
     """Heartbeats that came while this controller was unfit. The agent tells echoes apart by counting them."""
     round: float | None = None
+    owes_proofs: bool = False
     adopting: bool = False
     announcing: bool = False
     claiming: set[str] = field(default_factory=set)
@@ -129,6 +131,7 @@ class AgentSessions:
         submit: Callable[[Command], Awaitable[Outcome]],
     ) -> None:
         self.on_answer: Callable[[str, Answer], None] = lambda *_: None
+        self.on_still_revoked: Callable[[tuple[bytes, ...]], None] = lambda _: None
         self.on_giving_up: Callable[[str, GivingUp, Callable[[ToAgent], None]], Coroutine[None, None, None]]
         self.on_visited: Callable[[str, Visited, Callable[[Passage], None]], Coroutine[None, None, None]]
         self.on_proving: Callable[[str, Proving, Callable[[ToAgent], None]], Coroutine[None, None, None]]
@@ -334,6 +337,9 @@ class AgentSessions:
                 )
             case Proving() if active:
                 self._spawn(self.on_proving(session.name, message, session.channel.send))
+            case StillRevoked() if active and session.owes_proofs:
+                session.owes_proofs = False
+                self.on_still_revoked(message.proofs)
             case Answer():
                 session.open_questions.discard(message.id)
                 self.on_answer(session.name, message)
@@ -382,6 +388,7 @@ class AgentSessions:
         self._sessions[session.name] = session
         if (hello.revoked_digest or 0) != self.revocations.digest:
             session.channel.send(self.revocations.whole())
+            session.owes_proofs = True
         session.incarnation = machine.incarnation
         self._mark_heard(session.name)
         self._welcome(session)

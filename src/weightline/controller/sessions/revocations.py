@@ -1,10 +1,30 @@
 """The credentials that agents must refuse to their peers, and the changes to that list."""
 
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+
 from blake3 import blake3
+from msgspec import msgpack
 
 from weightline.protocol.messages import Revoked
+from weightline.records.base import Data
 from weightline.records.joining import DAY_S
 from weightline.records.machines import REVOCATION_KEPT_S, Enrolment
+from weightline.records.reasons import WeightlineError
+
+
+class _Proved(Data, tag="revoked_keys"):
+    keys: tuple[tuple[str, str], ...]
+    """Pairs of a machine's name and a credential."""
+
+
+def proved_by(proofs: Iterable[bytes], read_own: Callable[[bytes], bytes]) -> frozenset[tuple[str, str]]:
+    """The revocations that some controller of this cluster has told an agent of."""
+    keys = set[tuple[str, str]]()
+    with suppress(OSError, ValueError):
+        for proof in proofs:
+            keys.update(msgpack.decode(read_own(proof), type=_Proved).keys)
+    return frozenset(keys)
 
 
 class Revocations:
@@ -14,6 +34,9 @@ class Revocations:
     """
 
     def __init__(self) -> None:
+        self.sign: Callable[[bytes], bytes] = lambda _: b""
+        self._names: dict[str, str] = {}
+        self._whole: Revoked | None = None
         self.listed: dict[str, None] = {}
         self.digest = 0
         self._revoked_at: dict[str, float | None] = {}
@@ -25,10 +48,21 @@ class Revocations:
         for credential in enrolment.revoked:
             if credential not in self._revoked_at:
                 self._revoked_at[credential] = enrolment.revoked_at.get(credential)
+                self._names[credential] = enrolment.name
                 self._unlisted.append(credential)
 
     def whole(self) -> Revoked:
-        return Revoked(self.digest, tuple(self.listed), whole=True)
+        if self._whole is None or self._whole.digest != self.digest:
+            self._whole = Revoked(self.digest, tuple(self.listed), whole=True, proof=self._proof(self.listed))
+        return self._whole
+
+    def _proof(self, credentials: Iterable[str]) -> bytes:
+        try:
+            return self.sign(
+                msgpack.encode(_Proved(tuple((self._names[each], each) for each in credentials)))
+            )
+        except (ValueError, WeightlineError):
+            return b""
 
     def update(self, now: float) -> Revoked | None:
         """Returns the change since the last call. Entries expire by whole days, so controllers agree."""
@@ -43,7 +77,9 @@ class Revocations:
         self.listed |= dict.fromkeys(added)
         for credential in (*added, *expired):
             self.digest ^= int.from_bytes(blake3(credential.encode()).digest(8))
-        return Revoked(self.digest, tuple(added), tuple(expired)) if added or expired else None
+        if not (added or expired):
+            return None
+        return Revoked(self.digest, tuple(added), tuple(expired), proof=self._proof(added) if added else b"")
 
     def _matters(self, credential: str) -> bool:
         revoked_at = self._revoked_at[credential]

@@ -95,7 +95,7 @@ class Rejoin:
         """The latest era that it has backed. Set it from the disk."""
         self.waiting_for: tuple[str, ...] = ()
         self.lost_disks: tuple[str, ...] = ()
-        """Set when so many are empty that a write may be gone, and only an operator can go on."""
+        """Set when so many are empty or old that a write may be gone, and only an operator can go on."""
         self.generation_elsewhere = 0
         """The latest that the origin has told of. An absent controller may be running it."""
         self.stretch = 1.0
@@ -114,6 +114,7 @@ class Rejoin:
         self._led_at = 0.0
         self._listed_at = 0.0
         self._override_until = 0.0
+        self._ordered = 0
         self._had_data = False
         """Whether some disk has held a catalog since this replica's operator accepted a loss."""
 
@@ -140,8 +141,12 @@ class Rejoin:
                 self.learn(each)
 
     def is_left_behind(self, now: float) -> bool:
-        """Whether an absent controller has begun a later generation, which would replace any write here."""
-        return self.generation_elsewhere > self.known_generation(now) > 0 and bool(self.absent(now))
+        """Whether there is a later generation. An absent controller runs it, or all disks were set back.
+
+        One that an operator has just begun is the latest, even if a slow clock has given it a lower number.
+        """
+        known = self.known_generation(now)
+        return self.generation_elsewhere > known > 0 and (known != self._ordered or bool(self.absent(now)))
 
     def recent(self, now: float) -> dict[str, ReplicaNews]:
         """The news of the replicas that take part: this one, and those that are heard and not sidelined."""
@@ -207,7 +212,8 @@ class Rejoin:
             or any(self._is_listed(news) for news in leaders)
         ):
             self._listed_at = now
-        if self.generation_elsewhere and not self.absent(now):
+        self._ordered = override.generation if override else self._ordered
+        if self.generation_elsewhere and not (self.absent(now) or self.is_left_behind(now)):
             self.generation_elsewhere = 0
         excused = override.absent if override else ()
         self.waiting_for = () if leaders else tuple(n for n in self.absent(now) if n not in excused)
@@ -221,7 +227,7 @@ class Rejoin:
             why = self._reason_to_stop(heard, leaders, override, now)
             return Stop(why) if why else None
         if leaders and not override:
-            return self._accept_invitation(leaders)
+            return None if self.is_left_behind(now) else self._accept_invitation(leaders)
         if self.waiting_for:
             return None
         names = [member.name for member in self.own.membership.everyone if member.name not in excused]
@@ -229,6 +235,9 @@ class Rejoin:
             return None
         if self.own.position is None:
             return Survey()
+        if self.is_left_behind(now) and not override:
+            self.lost_disks = tuple(names)
+            return None
         if self.own.ballot and self.own.ballot.resumers:
             return self._resume_if_agreed(self.own.ballot, heard, override)
         return self._vote({name: heard[name] for name in names}, override, wall_s)

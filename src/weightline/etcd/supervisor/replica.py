@@ -242,8 +242,10 @@ class Replica:
                 f"run `weightline catalog accept-loss {' '.join(absent)}`"
             )
         if lost := self.rejoin.lost_disks:
+            is_old = self.rejoin.is_left_behind(monotonic())
+            state = "from before the last restore or accepted loss" if is_old else "empty or damaged"
             return (
-                f"the disks of {', '.join(lost)} are empty or damaged, so writes may be lost; "
+                f"the disks of {', '.join(lost)} are {state}, so writes may be lost; "
                 "put a disk back, or run `weightline catalog restore FILE` "
                 f"or `weightline catalog accept-loss {' '.join(lost)}`"
             )

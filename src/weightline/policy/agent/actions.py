@@ -373,6 +373,7 @@ class NoteWishes(Data):
     wish: Wish | None
     attached: dict[str, Attachment | None]
     """Those that have changed, by the name that the server knows. None is for one that has gone."""
+    is_draining: bool = False
 
 
 class BeginPrestart(Data):

@@ -88,7 +88,8 @@ class Adoption(Data):
     reading: Reading = Reading()
     wish: Wish | None = None
     attached: tuple[Attachment, ...] = ()
-    """These two are what NoteWishes has left."""
+    is_draining: bool = False
+    """These three are what NoteWishes has left."""
 
 
 class Booted(Data):

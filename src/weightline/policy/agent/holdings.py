@@ -385,6 +385,7 @@ class Holdings:
                 member=start.member if alive else None,
                 meeting=hold.meeting,
                 deployment_id=start.deployment_id,
+                request=start.request,
                 loads=tuple(reported(hold)) if hold.loads else (),
                 prestart=hold.prestart if hold.launched else self.prestarts.of(hold),
             )

@@ -15,7 +15,7 @@ from weightline.records.attachments import Attachment, Target
 from weightline.records.deployments import Wish
 from weightline.records.orders import Orders
 from weightline.records.reports import UP, Holding
-from weightline.records.starts import Start
+from weightline.records.starts import Start, State
 
 
 @dataclass
@@ -26,6 +26,8 @@ class _Kept:
     """By the name that the server knows."""
     lost: tuple[Attachment, ...] = ()
     """Those of which the latest orders show that the catalog lacks them."""
+    is_draining: bool = False
+    is_drain_lost: bool = False
 
 
 class Wishes:
@@ -38,7 +40,8 @@ class Wishes:
     def boot(self, booted: Booted) -> None:
         for server in booted.adopted:
             attached = {each.alias: each for each in server.attached}
-            self._kept[server.start.name] = _Kept(self._holds[server.start.name], server.wish, attached)
+            hold, drains = self._holds[server.start.name], server.is_draining
+            self._kept[server.start.name] = _Kept(hold, server.wish, attached, (), drains, drains)
 
     def obey(self, orders: Orders) -> None:
         """Call it after the holdings have obeyed, but with the orders as they came."""
@@ -48,7 +51,8 @@ class Wishes:
         self._kept = {id: kept for id, kept in self._kept.items() if self._holds.get(id) is kept.hold}
         for id, start in ordered.items():
             hold = self._holds[id]
-            if (start.deployment or hold.loads) and hold.reading is not None and id not in self._kept:
+            has_wishes = start.deployment or hold.loads or _drains(start)
+            if has_wishes and hold.reading is not None and id not in self._kept:
                 self._kept[id] = _Kept(hold)
         self._unheard = []
         for id, kept in self._kept.items():
@@ -60,8 +64,11 @@ class Wishes:
             elif told and id in ordered:
                 kept.wish = told
             news = _follow_attached(kept, start, attached) if kept.hold.loads or kept.attached else {}
-            if kept.hold.phase in UP and (news or kept.wish != before):
-                self._actions_due.add(NoteWishes(id, kept.wish, news))
+            begins_to_drain = id in ordered and _drains(start) and not kept.is_draining
+            kept.is_draining |= begins_to_drain
+            kept.is_drain_lost = kept.is_draining and not (id in ordered and start.state is State.STOPPING)
+            if kept.hold.phase in UP and (news or begins_to_drain or kept.wish != before):
+                self._actions_due.add(NoteWishes(id, kept.wish, news, kept.is_draining))
 
     def unheard(self) -> tuple[Wish, ...]:
         """The newest of each deployment."""
@@ -71,7 +78,13 @@ class Wishes:
     def added_to(self, holdings: Iterable[Holding]) -> Iterator[Holding]:
         for held in holdings:
             kept = self._kept.get(held.start_id)
-            yield replace(held, attachments=kept.lost) if kept and kept.lost else held
+            if kept and (kept.lost or kept.is_drain_lost):
+                held = replace(held, attachments=kept.lost, was_draining=kept.is_drain_lost)
+            yield held
+
+
+def _drains(start: Start) -> bool:
+    return start.state is State.STOPPING and start.stop_at is not None
 
 
 def _follow_attached(

@@ -38,19 +38,24 @@ from weightline.records.anywhere import (
     Split,
     asked_id,
     asker_of,
+    request_of,
 )
 from weightline.records.catalog import Deletion
 from weightline.records.levels import LEVEL
 from weightline.records.limits import MAX_QUEUED_STARTS
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.sites import Site
-from weightline.records.starts import ENDED_STATES, Start, StartSpec, State
+from weightline.records.starts import ENDED_STATES, Start, StartSpec, State, start_id
 from weightline.records.views import StartView
 
 MOST_SITES_TRIED = 4
 AWAIT_OFFERS_S = 60.0
 """From a request on, its replicas wait no longer for a site that has yet to make its offer."""
 _LOWEST_PRIORITY = -(2**31)
+_KEY_LASTS_S = 24 * 3600.0
+_LOST_WITH_KEY = Reason(
+    Code.CONFLICT, "restores have lost this replica of the key's request; ask again under a new key"
+)
 _UNDECIDED = Reason(Code.STALLED, "a site has yet to say whether it has room", AWAITING_SITE)
 
 
@@ -174,12 +179,32 @@ class Anywhere:
             return [Start(id, spec, State.QUEUED, cache.now) for id in command.recalled]
         if command.unrecalled or command.generation != cache.generation:
             raise WeightlineError.of(_recalling(command.unrecalled))
+        if found := self._found_under(command.key):
+            return self._repeat(command, found)
         if len(self._state.remote_starts) + command.replicas > MAX_QUEUED_STARTS:
             message = f"the limit of {MAX_QUEUED_STARTS} live starts at other sites is reached"
             raise WeightlineError(Code.OVERLOADED, message)
         ids = tuple(asked_id(self._starts.new(spec).name, command.site) for _ in range(command.replicas))
         plan = Split(ids[0], command.key, spec, command.regions, ids, cache.now, cache.generation)
         return self._assign(plan, ids, command.site, command.offers)
+
+    def _found_under(self, key: str) -> list[Start]:
+        """The live starts of a request of which restores have lost every other record."""
+        state, request, since = self._state, request_of(key), start_id(self._cache.now - _KEY_LASTS_S)
+        if not state.deleted_deployments.restored:
+            return []
+        live = (*state.starts.values(), *(each.start for each in state.remote_starts.values()))
+        own = self._cache.site.name if self._cache.site else ""
+        found = (each for each in live if each.request == request and not each.member)
+        return sorted((s for s in found if s.name > since and asker_of(s.name) == own), key=lambda s: s.name)
+
+    def _repeat(self, command: commands.SplitStarts, found: list[Start]) -> list[Start]:
+        """The others may have ended, or run on a machine that is unheard, so none is begun."""
+        if len(found) > command.replicas or found[0].spec.version != command.spec.version:
+            message = "this key was already used for a different request; choose a new key"
+            raise WeightlineError(Code.KEY_CONFLICT, message)
+        lacking = (self._starts.new(command.spec) for _ in range(command.replicas - len(found)))
+        return found + [self._cache.end(each, State.REFUSED, _LOST_WITH_KEY) for each in lacking]
 
     def _assign(self, plan: Split, ids: tuple[str, ...], own: str, offers: Sequence[Offer]) -> list[Start]:
         """Gives out the ids in order. Those that are refused come last, as a key's record expects."""
@@ -204,7 +229,7 @@ class Anywhere:
 
         made: list[Start] = []
         if count := counts(len(ids))[own]:
-            made, lack = self._admit_as(ids[:count], plan.spec)
+            made, lack = self._admit_as(ids[:count], plan.spec, plan.request)
             by_site[own] = replace(by_site[own], tiers=(), reason=lack or by_site[own].reason)
         if made:
             share = Share(own, ids[: len(made)], by_site[own].generation)
@@ -230,7 +255,7 @@ class Anywhere:
         spec, version = plan.spec, self._state.versions.get(plan.spec.version)
         if version and spec.gpus is None:
             spec = replace(spec, gpus=version.gpus)
-        return Start(id, spec, State.QUEUED, plan.created_at)
+        return Start(id, spec, State.QUEUED, plan.created_at, request=plan.request)
 
     def _send(self, plan: Split, share: int, id: str, state: State = State.QUEUED) -> Start:
         site = plan.shares[share].site
@@ -373,7 +398,7 @@ class Anywhere:
             for id in command.ids
             if id in stopped
         ]
-        admitted, lack = self._admit_as(wanted, spec) if wanted else ([], None)
+        admitted, lack = self._admit_as(wanted, spec, command.request) if wanted else ([], None)
         refused = given_back(wanted[len(admitted) :], spec, lack, cache.now)
         return made + admitted + [cache.end(each, each.state, each.reason) for each in refused]
 
@@ -383,9 +408,12 @@ class Anywhere:
             if not any(start.name in each for each in known):
                 self._cache.end(start, start.state, start.reason)
 
-    def _admit_as(self, ids: tuple[str, ...], spec: StartSpec) -> tuple[list[Start], Reason | None]:
+    def _admit_as(
+        self, ids: tuple[str, ...], spec: StartSpec, request: str
+    ) -> tuple[list[Start], Reason | None]:
         """Books the first of these, and says why not all."""
         self._starts.given_ids.extend(ids)
+        self._starts.given_request = request
         try:
             return self._admit(commands.CreateStarts("", spec, len(ids)))[1:]
         except WeightlineError as error:

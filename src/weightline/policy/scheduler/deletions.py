@@ -40,8 +40,11 @@ def note_detach(cache: SchedulerCache, attachment: str) -> None:
     cache.write(replace(known, detached=_with_last(known.detached, attachment)))
 
 
-def was_detached(cache: SchedulerCache, attachment: str) -> bool:
-    return attachment in _known(cache).detached
+def was_detached(cache: SchedulerCache, attachment: str, asked_at: Stamp | None = None) -> bool:
+    """For one that a server was found with. `asked_at` is its revision, if the machine has kept that."""
+    known = _known(cache)
+    is_void = asked_at is not None and attachment in known.voided and asked_at <= known.voided[attachment]
+    return is_void or attachment in known.detached
 
 
 def note_stop(cache: SchedulerCache, version: str, team: str) -> None:

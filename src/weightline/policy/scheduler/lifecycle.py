@@ -68,6 +68,7 @@ class Lifecycle:
                 self.on_reload_news(start)
             if start.member:
                 self.on_member_news(start)
+            self._resume_drain(holding)
         draining = machine.duty is Duty.DRAINING
         for start in list(live.values()):
             if start.state is queued:
@@ -131,6 +132,7 @@ class Lifecycle:
                     owner=held.owner,
                     member=held.member,
                     deployment_id=held.deployment_id,
+                    request=held.request,
                 )
             )
             is_new = self._adopt_group(cache.state.starts[held.start_id]) if held.member else True
@@ -138,11 +140,18 @@ class Lifecycle:
             self._follow_placed(machine, cache.state.starts[held.start_id], held)
             if deleted:
                 self._starts.disown(cache.state.starts[held.start_id], deleted.drain_s)
-            elif held.deployment and is_new:
+            elif held.deployment and is_new and not held.was_draining:
                 count_replica(cache, held.deployment, held)
             if not deleted and was_stopped(cache, found := cache.state.starts[held.start_id]):
                 self._starts.stop(found)
+            self._resume_drain(held)
         self._note_if_counted(machine.name)
+
+    def _resume_drain(self, held: Holding) -> None:
+        """A group that has yet to be seen running would be stopped with no drain."""
+        start = self._cache.state.starts.get(held.start_id) if held.was_draining else None
+        if start and self._cache.state.replica_of(start).state is State.RUNNING:
+            self._starts.stop(start, DRAIN_S)
 
     def may_place(self, start: Start) -> bool:
         """Whether a start that is pinned can still be launched where it is."""

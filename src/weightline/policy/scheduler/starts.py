@@ -33,6 +33,7 @@ class Starts:
         self.faulty = faulty
         self.load = Load(cache, planner)
         self._created = 0
+        self.given_request = ""
         self.given_ids: deque[str] = deque()
         """For the next replicas that a caller asks for, if another command has chosen their ids."""
         self._site = ""
@@ -243,6 +244,7 @@ class Starts:
         own_id = start_id(cache.now, cache.epoch, self._created, self._site)
         name = self.given_ids.popleft() if is_given else own_id
         id = known.id if (known := cache.state.deployments.get(deployment or "")) else ()
-        return Start(
+        start = Start(
             name, spec, State.QUEUED, cache.now, deployment=deployment, owner=owner, deployment_id=id
         )
+        return replace(start, request=self.given_request) if is_given else start

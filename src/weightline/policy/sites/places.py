@@ -36,6 +36,11 @@ def unknown_version(version: str, site: Site | None) -> Reason:
     """A guest is not told whether such a version exists."""
     if site is None or not site.guest:
         return Reason(Code.UNKNOWN_VERSION, f"unknown version {version}; publish it first")
+    if site.removed:
+        message = (
+            f"this guest has been removed from its fleet, so it can take in no version such as {version}"
+        )
+        return Reason(Code.FORBIDDEN, message, NOT_ALLOWED_HERE)
     message = f"this site is a guest, and no version {version} admits it; publish one with --allow-guest"
     return Reason(Code.UNKNOWN_VERSION, message, NOT_ALLOWED_HERE)
 

@@ -102,7 +102,8 @@ class Asking:
     def _unrecalled(self, sites: Collection[str]) -> tuple[str, ...]:
         dealings, generation = self._state.dealings, self._catalog.generation
         others = [site for site in sites if site != self._own.name] if self._catalog.has_lost_writes else []
-        return tuple(site for site in others if dealings.get(site, Dealings(site)).recalled_in != generation)
+        unrecalled = [site for site in others if dealings.get(site, Dealings(site)).recalled_in != generation]
+        return (*unrecalled, *[self._own.name] * (self._own.name in sites and self._own.awaits_machines))
 
     # The leader's work
 

@@ -124,6 +124,7 @@ class Hosting:
                 held=held,
                 generation=share.generation,
                 askers_generation=take.generation,
+                request=plan.request,
             )
             await self._own.submit_again(command)
         await self._stop(take.stopped)
@@ -184,11 +185,15 @@ class Hosting:
 
     def _live_after(self, asker: Site, after: str) -> shares.Recalled:
         """A start can outlast its key, so each is also handed back as a split of its own that has none."""
+        if self._own.awaits_machines:
+            message = f"the site {self._own.name} was just restored, and has yet to hear its machines"
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)
         starts = () if self._core.names.is_guest else self._catalog.state.starts.values()
         later = (s for s in starts if s.name > after and not s.member and asker_of(s.name) == asker.name)
         plans = [
-            Split(s.name, "", s.spec, (), (s.name,), s.created_at, 0, (Share(self._own.name, (s.name,), 0),))
+            Split(s.name, "", s.spec, (), (s.name,), s.created_at, 0, (share,), s.request)
             for s in nsmallest(RECALLED_AT_ONCE, later, key=lambda start: start.name)
+            for share in [Share(self._own.name, (s.name,), 0)]
         ]
         held = tuple(shares.Held(msgpack.encode(plan)) for plan in plans)
         return shares.Recalled(held, _LIVE + plans[-1].name if plans else None)

@@ -32,6 +32,11 @@ class OwnSite:
     def name(self) -> str:
         return self.render.site or ""
 
+    @property
+    def awaits_machines(self) -> bool:
+        """Whether a restore has just lost starts whose servers are yet to be adopted."""
+        return self.render.is_unknown(self._state.deleted_deployments)
+
     def catalog_changed(self) -> None:
         self._changed.set()
         self._changed.clear()

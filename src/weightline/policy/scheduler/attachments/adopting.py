@@ -30,7 +30,7 @@ def copy_wish(cache: SchedulerCache, replica: Start, wish: Attachment) -> None:
     target = Target(replica.name, is_start=True) if wish.target.is_start else wish.target
     name, known = target.attachment(wish.alias), attachment_on(cache, replica, wish.alias)
     is_void = not (target.is_start or (deployment and deployment.id <= wish.revision))
-    if is_void or wish.revision >= (cache.generation,) or was_detached(cache, name):
+    if is_void or wish.revision >= (cache.generation,) or was_detached(cache, name, wish.revision):
         return
     if known and not known.adopted and (known.revision, known.serial) >= (wish.revision, wish.serial):
         return
@@ -57,6 +57,9 @@ def account_for(
     elif known.adopted or known.revision < (cache.generation,):
         if known.serial < load.serial and known.version != version:
             known = replace(known, version=version, serial=load.serial)
+        if state.deleted_deployments.awaits_facts and known.revision:
+            # It may have been asked for again, so word of the backup's detach must not unload it.
+            known = replace(known, revision=(*known.revision[:3], 0))
         # One that has got it since the restore may only be standing in for this one.
         bindings = state.bindings_of.get(known.name, {}).values()
         having = {replica.name, *(each.start for each in bindings if is_from_before(each.serial))}

@@ -9,7 +9,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments import desired, naming, ranking
 from weightline.policy.scheduler.starts import Starts
 from weightline.records.base import Stamp
-from weightline.records.deployments import Deployment, RollLimits, Wish
+from weightline.records.deployments import Deployment, Desired, RollLimits, Wish
 from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Holding
 
@@ -45,7 +45,9 @@ def _give_up_namesake(cache: SchedulerCache, starts: Starts, earlier: Deployment
     deletions.note_deletion(cache, earlier, by)
     for start in list(cache.state.starts_of_deployment[earlier.name].values()):
         # A replica that was adopted with no id may be either's.
-        if (start.deployment_id or start.incarnation) and start.deployment_id < by:
+        is_its = (start.deployment_id or start.incarnation) and start.deployment_id < by
+        # A write has confirmed this release since, and meant whichever deployment has the name.
+        if is_its and (earlier.restored or start.spec != earlier.spec):
             starts.disown(start, earlier.limits.drain_s)
 
 
@@ -80,24 +82,21 @@ def _merged(cache: SchedulerCache, starts: Starts, known: Deployment, wish: Wish
     if not known.named:
         return base
     asked = desired.changed(cache, base, naming.repeated(known, wish.spec))
-    if not (known.restored or known.unknown_since) and {"version", naming.RELEASE} & {*known.named}:
-        # It has gone on under a release that was set since.
-        base = replace(
-            known,
-            id=wish.id,
-            replicas=asked.replicas,
-            limits=asked.limits,
-            updated_at=cache.now,
-        )
-        is_partial = known.canary or known.halted or wish.canary or wish.halted
-        if asked.spec.ranked_as(wish.spec) == wish.spec and not is_partial:
-            # The writes meant the wish's release, and had only the backup for its other fields.
-            meant = replace(base.desired, spec=wish.spec.ranked_as(known.spec), reload=asked.reload)
-            base = ranking.ranked_as(desired.updated(cache, base, meant), asked.spec, cache.now)
-            ranking.rank_replicas(cache, base)
-    else:
-        spec = wish.spec if asked.spec == wish.spec else starts.resolve(asked.spec).ranked_as(wish.spec)
-        base = ranking.ranked_as(
-            desired.updated(cache, base, replace(asked, spec=spec)), asked.spec, cache.now
-        )
-    return replace(base, revision=cache.stamp())
+    same = (each for each in (wish.spec, known.spec) if asked.spec.ranked_as(each) == each)
+    spec = next(same, None) or starts.resolve(asked.spec)
+    if _has_gone_on(known, wish, replace(asked, spec=spec)):
+        base = replace(known, id=wish.id)
+    meant = replace(asked, spec=spec.ranked_as(base.spec))
+    merged = ranking.ranked_as(desired.updated(cache, base, meant), asked.spec, cache.now)
+    if not merged.restored:
+        ranking.rank_replicas(cache, merged)
+    return replace(merged, revision=cache.stamp())
+
+
+def _has_gone_on(known: Deployment, wish: Wish, asked: Desired) -> bool:
+    """Whether the roll since the restore says more than the wish of which release is good."""
+    if known.restored or known.unknown_since or not {"version", naming.RELEASE} & {*known.named}:
+        return False
+    if asked.spec.ranked_as(wish.spec) == wish.spec and (wish.halted or asked.canary):
+        return False
+    return asked.spec.ranked_as(known.spec) == known.spec or not (asked.canary or known.halted)

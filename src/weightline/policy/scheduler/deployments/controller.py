@@ -85,7 +85,13 @@ class Deployments:
         asked = Desired(name, command.spec, command.replicas, command.limits, self._cache.now)
         asked = replace(asked, canary=canary or None, reload=bool(reload), given=given)
         named = [field for field in ("canary", "reload") if getattr(command, field) is not UNSET]
-        self._set(asked, command, (*naming.OF_COUNT, *naming.OF_SPEC, *named))
+        # With an `etag`, it only repeats a release that it has read here, so that confirms no guess.
+        has_read = known is not None and known.restored and known.etag in (command.if_match or ())
+        if known and has_read and desired.is_present(self._cache, known, command.spec):
+            canary = known.canary if command.canary is UNSET else asked.canary
+            self._set(replace(asked, canary=canary), command, naming.OF_COUNT)
+        else:
+            self._set(asked, command, (*naming.OF_COUNT, *naming.OF_SPEC, *named))
 
     def change(self, command: ChangeDeployment) -> None:
         name = command.name

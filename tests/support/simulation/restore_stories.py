@@ -1,0 +1,127 @@
+"""Short stories of simulated sites that lose their catalogs, or their place in the fleet."""
+
+import asyncio
+
+import pytest
+
+from tests.support.simulation import fleet_stories
+from tests.support.simulation.asking_stories import _ask, _sites, _states
+from tests.support.simulation.fleet_stories import Story, _lose_everything, _view
+from tests.support.simulation.names import SharedNames
+from weightline.controller.api import deployments, stops
+from weightline.controller.api.paging import PageQuery
+from weightline.records import commands
+from weightline.records.deployments import DeploymentChanges
+from weightline.records.machines import Duty
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.views import StopBody
+
+STORIES: dict[str, Story] = {}
+
+
+def story(told: Story) -> Story:
+    STORIES[told.__name__] = told
+    return told
+
+
+def tell(name: str) -> None:
+    fleet_stories.story(STORIES[name])
+    fleet_stories.tell(name)
+
+
+@story
+async def a_key_that_every_site_has_lost_starts_nothing_twice(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    backups = {site: await site.back_up() for site in (a, b)}
+    ids = await _ask(a, 4, key="once")
+    assert await _states(a, ids) == ["running"] * 4
+    await _stop(a, ids[:1])
+    await asyncio.sleep(10)
+    world.fleet.cut("a", origin=False)
+    for site, backup in backups.items():
+        await _lose_everything(site, backup)
+    world.fleet.heal()
+    again = await _ask(a, 4, key="once")
+    assert again[:3] == ids[1:] and await _states(a, again) == ["running"] * 3 + ["refused"]
+    assert await _ask(a, 4, key="once") == again
+
+
+@story
+async def a_stop_by_version_reaches_lost_starts(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    ids = await _ask(a, 1, "b")
+    await asyncio.sleep(10)
+    await world.fleet.remove("b", by="a")
+    assert await _states(a, ids) == ["lost"]
+    await a.call(lambda api: stops.stop_starts(api, StopBody(version="m:1"), None))
+    await world.fleet.join(b, await world.fleet.invite("a", "b"))
+    assert await _states(b, ids) == ["stopped"]
+
+
+@story
+async def a_removed_guest_calls_no_saved_version_unknown(world: SharedNames) -> None:
+    _, g = await _sites(world, "ag")
+    await world.fleet.remove("g", by="a")
+    await asyncio.sleep(15)
+    with pytest.raises(WeightlineError) as refusal:
+        await _view(g, "m:1")
+    assert refusal.value.reason.code is Code.FORBIDDEN
+
+
+@story
+async def machines_tell_old_folders_which_of_them_was_forgotten(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    await a.add_machine()
+    await asyncio.sleep(10)
+    backup, key = await a.back_up(), a.state.enrolments["m1"].credential
+    # It does not hear that it was forgotten, and so goes on calling.
+    (process := a.machines[1].process).paused = True
+    await a.submit(commands.DeclareDead(("m1",)))
+    await a.confirm(commands.ForgetMachines(("m1",)))
+    await asyncio.sleep(5)
+    world.fleet.cut("a")
+    a.lose_disks(a.controllers)
+    process.resume()
+    await asyncio.sleep(1)
+    await a.restore(backup)
+    await asyncio.sleep(30)
+    assert a.state.deleted_deployments.awaits_facts
+    assert a.state.enrolments["m1"].revoked == (key,) and list(a.state.machines) == ["m0"]
+
+
+@story
+async def a_cordon_and_a_drain_since_the_backup_keep_work_away(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    await a.add_machine()
+    await asyncio.sleep(10)
+    backup = await a.back_up()
+    await a.add_machine()
+    await asyncio.sleep(10)
+    for names, duty in ((("m0", "m1"), Duty.CORDONED), (("m1",), Duty.ACTIVE), (("m2",), Duty.DRAINING)):
+        await a.confirm(commands.SetDuty(names, duty))
+    await _lose_everything(a, backup)
+    await asyncio.sleep(10)
+    duties = {name: machine.duty for name, machine in a.state.machines.items()}
+    assert duties == {"m0": "cordoned", "m1": "active", "m2": "cordoned"}
+
+
+@story
+async def a_release_that_is_known_to_be_outdated_is_not_read(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    await a.submit(commands.ChangeDeployment("d", DeploymentChanges("m:1", 1), create=True))
+    await asyncio.sleep(15)
+    backup = await a.back_up()
+    await a.confirm(commands.ChangeDeployment("d", DeploymentChanges(gpus=0)))
+    await asyncio.sleep(30)
+    (process := a.machines[0].process).paused = True
+    a.lose_disks(a.controllers)
+    await asyncio.sleep(1)
+    await a.restore(backup)
+    await asyncio.sleep(5)
+    with pytest.raises(WeightlineError, match="has yet to hear the release"):
+        await a.call(lambda api: deployments.get_deployment(api, "d"))
+    with pytest.raises(WeightlineError, match="has yet to hear the release"):
+        await a.call(lambda api: deployments.list_deployments(api, PageQuery()))
+    process.resume()
+    await asyncio.sleep(8)
+    assert (await a.call(lambda api: deployments.get_deployment(api, "d"))).gpus == 0
