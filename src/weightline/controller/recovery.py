@@ -166,7 +166,9 @@ class Recovery:
     @property
     def facts(self) -> Lasting:
         """What this controller knows without the origin."""
-        known = reduce(Lasting.merged, self._unsaved, self._lasting)
+        known = (
+            self._lasting.merged(reduce(Lasting.merged, self._unsaved)) if self._unsaved else self._lasting
+        )
         return known if known.cluster else known.merged(Lasting(self.cluster))
 
     def saver_ids(self) -> set[str]:
@@ -488,9 +490,12 @@ def _settings_in(transitions: list[Transition], seen: tuple[int, int]) -> Iterat
 def _detaches_in(
     state: CatalogState, transitions: list[Transition], seen: tuple[int, int]
 ) -> Iterator[tuple[str, Detached]]:
-    """Those that went with their target need no fact of their own."""
+    """Those that went with their target, or for an earlier fact, need none of their own."""
+    voided = state.deleted_deployments.voided
     for old, new in transitions:
         if type(old) is Attachment and new is None:
+            if old.name in voided and old.revision <= voided[old.name] and not old.adopted:
+                continue
             deployment = None if old.target.is_start else state.deployments.get(old.target.name)
             if deployment.id <= old.revision if deployment else old.target.name in state.starts:
                 yield old.name, Detached(seen, max(old.revision, seen[:1]))
