@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tests.support.simulation import fleet_stories
-from tests.support.simulation.asking_stories import _ask, _sites, _states
+from tests.support.simulation.asking_stories import _ask, _sites, _states, _stop
 from tests.support.simulation.fleet_stories import Story, _lose_everything, _view
 from tests.support.simulation.names import SharedNames
 from weightline.controller.api import deployments, stops
