@@ -19,7 +19,7 @@ Pipes had been set aside because a large one needs a capability. Pipes of the us
 | Option | Verdict |
 |---|---|
 | A new agent pauses every unread server that it adopts | It leaves the time with no agent open, and stops sound servers at each upgrade. It remains for servers of 0.7.0 |
-| The keeper locks the pages itself | The only airtight one. But each start would map every page again, and hold its own pipes. Not built |
+| The keeper locks the pages itself | It comes closest, though [not even that is airtight](what-stays-open-about-copies.md). Each start would map every page again, and hold its own pipes. Not built |
 | The keeper pauses at the first locker's death | The other still holds every page, and both end on purpose once they have found the disk right |
 | **The keeper pauses when the last locker has gone without that finding** | Chosen. The lockers share a lock on one byte of the keeper's record, and the keeper waits for it |
 

@@ -29,7 +29,7 @@ from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import Version
 
 Key = TypeVar("Key")
-Filed = TypeVar("Filed", Attachment, Binding)
+Filed = TypeVar("Filed", Attachment, Binding, Deployment)
 Transition = tuple[MirroredRecord | None, MirroredRecord | None]
 """A record before and after a change."""
 
@@ -146,6 +146,8 @@ class CatalogState:
         self.starts_on: defaultdict[str, dict[str, Start]] = defaultdict(dict)
         self.starts_of_deployment: defaultdict[str, dict[str, Start]] = defaultdict(dict)
         """Its replicas, and not their members."""
+        self.rolled_back_by: dict[str, dict[str, Deployment]] = {}
+        """By version, with no empty entries."""
         self.members: dict[str, dict[int, Start]] = {}
         """The live members of each group, by rank. One on a silent machine may outlive its replica."""
         self.holders: defaultdict[str, dict[str, None]] = defaultdict(dict)
@@ -369,6 +371,7 @@ class CatalogState:
             self._index_lease(old, new)
         elif table is self.deployments:
             self.quotas.deployment_changed(change.name)
+            _file(self.rolled_back_by, lambda each: each.rolled_back, old, new)
         elif table is self.teams and not (old and new):
             self.quotas.teams_changed(self.starts)
         elif table is self.machines:

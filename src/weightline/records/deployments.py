@@ -198,6 +198,15 @@ class Deployment(Wish, tag="deployment"):
         """What its machines are told. They would give a backup's word back as if it were their own."""
         return self.wish if self.revision and (self.is_vouched_for or not self.restored) else None
 
+    @property
+    def rolled_back(self) -> list[str]:
+        """The versions of its history that were last set between two settings of another one."""
+        line: list[str] = []
+        versions = [*(release.spec.version for release in self.history), self.spec.version]
+        for version in versions:
+            line = [*(line[: line.index(version)] if version in line else line), version]
+        return [version for version in dict.fromkeys(versions) if version not in line]
+
     def may_run(self, spec: StartSpec) -> bool:
         """Whether that is the last good release, or one of a roll from it."""
         releases = [self.spec, *(release.spec for release in reversed(self.history))]

@@ -56,3 +56,11 @@ async def test_no_read_counts_for_over_ten_minutes(origin, far, monkeypatch):
     rot(origin.holding(FILES["w1"]))
     far.now += 600
     assert [each.path for each in await far.prover.damage_in(far.files)] == ["w1"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only another whole read would show it")
+async def test_rot_that_follows_a_read_is_found_by_the_next_question(origin, far, monkeypatch):
+    monkeypatch.setattr(proof, "REREAD_BYTES_PER_S", 400)
+    await far.prover.damage_in(far.files, ahead=True)
+    rot(origin.holding(FILES["w1"]))
+    assert await far.prover.damage_in(far.files)

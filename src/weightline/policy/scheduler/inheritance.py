@@ -2,6 +2,7 @@
 
 A cache only passes forwards in time, and to a replica only from a release that its deployment is known to
 have served and not gone back from. The history is short, so what it lacks may have been rolled back.
+Any other start gets none from a release that some deployment has gone back from.
 """
 
 from weightline.policy.scheduler.cache import SchedulerCache
@@ -21,20 +22,19 @@ def cache_to_inherit(cache: SchedulerCache, start: Start, machine: str) -> str |
         return None
     deployment = state.deployments.get(start.deployment or "")
     proven = _proven(deployment) if deployment else None
+
+    def suits(name: str) -> bool:
+        return name not in state.rolled_back_by if proven is None else name in proven
+
     earlier = [
         (version.published_at, name)
         for its_runtime, name in report.caches
-        if (its_runtime, model_of(name)) == (runtime, own.model) and (proven is None or name in proven)
+        if (its_runtime, model_of(name)) == (runtime, own.model) and suits(name)
         if (version := state.versions.get(name)) and version.published_at < own.published_at
     ]
     return max(earlier)[1] if earlier else None
 
 
 def _proven(deployment: Deployment) -> set[str]:
-    """The versions that have served, and were not set between two settings of another one."""
-    line: list[str] = []
-    versions = [*(release.spec.version for release in deployment.history), deployment.spec.version]
-    for version in versions:
-        line = [*(line[: line.index(version)] if version in line else line), version]
     served = {release.spec.version for release in deployment.history if release.served}
-    return served.intersection(line)
+    return served.difference(deployment.rolled_back)

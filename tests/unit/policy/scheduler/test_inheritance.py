@@ -57,3 +57,13 @@ def test_a_rollback_counts_although_the_history_has_dropped_it():
         change(fleet, **fields)
     fleet.run(10)
     assert [(start.spec.version, start.cache_from) for start in fleet.running()] == [("a:3", "a:1")]
+
+
+def test_a_plain_start_inherits_nothing_from_a_release_that_any_deployment_has_rolled_back():
+    fleet = fleet_with_caches({"m0": ["a", "a:1", "a:2"]})
+    fleet.scale("a:1", 1, drain_s=0)
+    for step in (lambda: change(fleet, version="a:2"), lambda: move(fleet, "rollback")):
+        fleet.run(10)
+        step()
+    fleet.run(10)
+    assert [start.cache_from for start in fleet.start("a:3")] == ["a:1"]
