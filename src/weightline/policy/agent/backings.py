@@ -30,7 +30,7 @@ class Backings:
         for version, each in usage.in_memory.items():
             if each.stage is Stage.LISTED and not self._evictor.is_kept(version, needs):
                 self._spare.add(version)
-                is_at_risk = needs.is_for_a_start(version) and version not in usage.made_from
+                is_at_risk = self._evictor.has_lease(version, needs) and version not in usage.made_from
                 # Otherwise only into room that nobody wants, or it and others would evict each other in turn.
                 is_due = version in baseless and backing_of(version) not in usage.copies
                 is_due = is_due and all(wanted in usage.copies for wanted in (*needs.awaited, *needs.ahead))

@@ -64,7 +64,8 @@ class Evictor:
             # A release that is withdrawn or lost has no lease of its own, and needs its backing most.
             release = self._usage.copies.get(backed_by(version))
             return not (release and release.stage is Stage.LISTED) or self.has_lease(release.version, needs)
-        return needs.is_for_a_start(version) or self.is_kept(version, needs) or version in self.beneath_kept
+        of_start = version in needs.pinned or version in needs.awaited
+        return of_start or self.is_kept(version, needs) or version in self.beneath_kept
 
     def is_kept(self, version: str, needs: Needs) -> bool:
         return version in self._leases.versions or version in needs.wants.protect

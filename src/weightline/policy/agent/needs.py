@@ -34,9 +34,6 @@ class Needs(NamedTuple):
     sources: Collection[str] = ()
     """The bases and deltas of the releases in memory. They yield just before those that are `spared`."""
 
-    def is_for_a_start(self, version: str) -> bool:
-        return version in self.pinned or version in self.awaited
-
     @property
     def spared(self) -> dict[str, None]:
         """The bases and deltas of rebuilds. Their lease yields if a copy finds no other room."""
