@@ -371,7 +371,7 @@ class CatalogState:
             self._index_lease(old, new)
         elif table is self.deployments:
             self.quotas.deployment_changed(change.name)
-            _file(self.rolled_back_by, lambda each: each.rolled_back, old, new)
+            _file(self.rolled_back_by, lambda each: each.gone_back_from, old, new)
         elif table is self.teams and not (old and new):
             self.quotas.teams_changed(self.starts)
         elif table is self.machines:

@@ -199,7 +199,7 @@ class Deployment(Wish, tag="deployment"):
         return self.wish if self.revision and (self.is_vouched_for or not self.restored) else None
 
     @property
-    def rolled_back(self) -> list[str]:
+    def gone_back_from(self) -> list[str]:
         """The versions of its history that were last set between two settings of another one."""
         line: list[str] = []
         versions = [*(release.spec.version for release in self.history), self.spec.version]

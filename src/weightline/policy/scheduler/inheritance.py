@@ -37,4 +37,4 @@ def cache_to_inherit(cache: SchedulerCache, start: Start, machine: str) -> str |
 
 def _proven(deployment: Deployment) -> set[str]:
     served = {release.spec.version for release in deployment.history if release.served}
-    return served.difference(deployment.rolled_back)
+    return served.difference(deployment.gone_back_from)
