@@ -10,4 +10,4 @@
 
 **Test.** `test_shares_of_gpus_count_against_a_quota_but_need_no_whole_gpu` in `tests/unit/policy/scheduler/test_pods.py`.
 
-**Cost.** A small share costs a whole GPU of quota. The field needs format 4. Devices that are claimed through DRA are still not counted.
+**Cost.** A small share costs a whole GPU of quota. The field needs format 4.

@@ -161,9 +161,11 @@ def _name_pins(client: Client, machine: str, default_runtime: str | None) -> Non
     """Names the pins that the drain waits for. It has told every other start outside a deployment to stop."""
     for start in client.starts(machine=machine, state=f"{State.PLACED},{State.RUNNING}"):
         if start.deployment is None or (start.runtime or default_runtime) in PIN_RUNTIMES:
+            how = f"stop the server that uses it, then run `weightline stop {start.id}`"
+            if start.owner:
+                how = f"delete the Pod {start.owner.namespace}/{start.owner.name}, as `kubectl drain` does"
             _say(
-                f"{machine} keeps the pin {start.id} on {start.version}, which only its owner can end: "
-                f"stop the server that uses it, then run `weightline stop {start.id}`"
+                f"{machine} keeps the pin {start.id} on {start.version}, which only its owner can end: {how}"
             )
 
 

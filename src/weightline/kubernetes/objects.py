@@ -49,6 +49,10 @@ class Affinity(Struct):
     nodeAffinity: NodeAffinity | None = None
 
 
+class ClaimReference(Struct):
+    resourceClaimName: str | None = None
+
+
 class PodSpec(Struct):
     containers: list[Container]
     initContainers: list[Container] | None = None
@@ -58,6 +62,7 @@ class PodSpec(Struct):
     affinity: Affinity | None = None
     tolerations: list[Toleration] | None = None
     schedulingGates: list[PodSchedulingGate] | None = None
+    resourceClaims: list[ClaimReference] | None = None
 
 
 class Condition(Struct):
@@ -79,6 +84,7 @@ class PodStatus(Struct):
     conditions: list[Condition] | None = None
     containerStatuses: list[ContainerStatus] | None = None
     initContainerStatuses: list[ContainerStatus] | None = None
+    resourceClaimStatuses: list[ClaimReference] | None = None
 
 
 class Pod(NamespacedResourceG, Struct):

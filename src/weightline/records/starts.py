@@ -88,7 +88,7 @@ class StartSpec(Data):
     team: str = ""
     """That of the token that asked. A deployment's is in its name instead, so ask `teams.team_of`."""
     gpu_shares: int = 0
-    """A Pod's partitions and time slices of GPUs. Only quotas count them. It needs format 4."""
+    """A Pod's MIG devices, time slices and claimed GPUs. Only quotas count them. It needs format 4."""
 
     @property
     def charged_gpus(self) -> int:

@@ -138,16 +138,25 @@ def owners_of(spec: StartSpec, teams: Container[str]) -> list[str]:
     return list(dict.fromkeys(team for version in spec.versions if (team := owner_of(version, teams))))
 
 
+def team_of_pod(spec: StartSpec, teams: Container[str]) -> str:
+    """One that has several teams' versions is no team's, since it would show each the others' names."""
+    owners = owners_of(spec, teams)
+    return owners[0] if len(owners) == 1 else ""
+
+
 def claimant_of(start: Start) -> str:
     """A replica is its deployment's team's. Any other start is that of its token, or else of its version."""
+    if start.owner and not start.spec.team:
+        prefixes = {version.partition("/")[0] for version in start.spec.versions if "/" in version}
+        return prefixes.pop() if len(prefixes) == 1 else ""
     prefix, slash, _ = (start.deployment or start.spec.version).partition("/")
     return start.spec.team or (prefix if slash else "")
 
 
 def team_of(start: Start, teams: Container[str]) -> str:
-    """Its claimant, if there is such a team. A Pod's is the first that owns one of its versions."""
-    if start.owner and not start.spec.team:
-        return next(iter(owners_of(start.spec, teams)), "")
+    """Its claimant, if there is such a team. A Pod's follows from its versions."""
+    if start.owner:
+        return team_of_pod(start.spec, teams)
     return start.spec.team or (claimant if (claimant := claimant_of(start)) in teams else "")
 
 

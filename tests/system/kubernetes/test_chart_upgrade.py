@@ -1,6 +1,8 @@
-"""Running Pods go through the chart's upgrade from 0.6.0, and back, on a real kubelet."""
+"""Running Pods go through the chart's upgrade from an earlier release, and back, on a real kubelet."""
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -26,7 +28,8 @@ pytestmark = [
     pytest.mark.skipif(bool(BUILT_ARCHIVE), reason="the old release's image borrows this machine's Python"),
 ]
 
-OLD_IMAGE = "localhost/weightline:0.6.0"
+OLD_IMAGE = "localhost/weightline:old"
+UPGRADE = "upgrade", "weightline", CHART, "--reuse-values", f"--set=image={CHART_IMAGE}"
 
 
 def change_chart(site: Installation, *words: object) -> None:
@@ -41,15 +44,45 @@ def change_chart(site: Installation, *words: object) -> None:
     eventually(has_registered)
 
 
-def test_running_pods_are_guarded_after_an_upgrade_and_can_be_handed_back(tmp_path: Path) -> None:
-    release = build("0.6.0", tmp_path)
+@contextmanager
+def installed(version: str, folder: Path) -> Iterator[Installation]:
+    release = build(version, folder)
     with empty_cluster(1, release=release) as site:
         site.node.add_image(image_of(site.node.box, OLD_IMAGE, release))
         site.cluster.start("controller", "c0")
         site.cluster.await_voters()
         values = {"controllers": [site.cluster.host("c0")], "allowedVersions": {"default": ["*"]}}
-        site.install(tmp_path / "deploy/helm/weightline", image=OLD_IMAGE, **values)
+        site.install(folder / "deploy/helm/weightline", image=OLD_IMAGE, **values)
         site.cluster.await_ready(NODE)
+        yield site
+
+
+def restart_and_check(site: Installation, name: str, hashes: dict[str, str]) -> None:
+    kill(site, name)
+    eventually(lambda: site.node.container_logs(f"{name}_").count("checked") == 2)
+    assert seen_by(site, name) == hashes
+
+
+def delete_every_pod(site: Installation) -> None:
+    site.plane.kubectl("delete", "pods", "--all", "--timeout=60s")
+    eventually(lambda: not list(site.node.box.path("/var/lib/kubelet/pods").glob("*/volumes/*csi/*")))
+
+
+def test_a_plain_rollback_to_the_last_release_leaves_pods_able_to_restart_and_to_end(tmp_path: Path) -> None:
+    with installed("0.7.0", tmp_path) as site:
+        hashes = {"older": run_pod(site, "older")}
+        running = site.node.processes("older")
+        change_chart(site, *UPGRADE)
+        hashes["newer"] = run_pod(site, "newer")
+        change_chart(site, "rollback", "weightline", 1)
+        assert site.node.processes("older") == running
+        for name in hashes:
+            restart_and_check(site, name, hashes[name])
+        delete_every_pod(site)
+
+
+def test_running_pods_are_guarded_after_an_upgrade_and_can_be_handed_back(tmp_path: Path) -> None:
+    with installed("0.6.0", tmp_path) as site:
         hashes = {name: run_pod(site, name) for name in ("steady", "rotten", "missed", "barred")}
         (container,) = container_pod("partial", "ok/steady:1")["containers"]
         container["volumeMounts"][0]["subPath"] = "shards"
@@ -64,8 +97,7 @@ def test_running_pods_are_guarded_after_an_upgrade_and_can_be_handed_back(tmp_pa
         await_shown(site, "barred", "agent of this node is away")
         driver.suspend()
         rot(site, "missed")
-        upgrade = "upgrade", "weightline", CHART, "--reuse-values", f"--set=image={CHART_IMAGE}"
-        change_chart(site, *upgrade)
+        change_chart(site, *UPGRADE)
 
         assert (site.node.processes("steady"), site.pins("ok/steady:1")) == (running, pins)
         assert seen_by(site, "steady") == hashes["steady"]
@@ -79,13 +111,10 @@ def test_running_pods_are_guarded_after_an_upgrade_and_can_be_handed_back(tmp_pa
         )
         hashes["newer"] = run_pod(site, "newer")
 
-        change_chart(site, *upgrade, "--set=node.plainMounts=true")
+        change_chart(site, *UPGRADE, "--set=node.plainMounts=true")
         change_chart(site, "rollback", "weightline", 1)
         assert site.node.processes("steady") == running
         for name in ("steady", "newer"):
-            kill(site, name)
-            eventually(lambda pod=name: site.node.container_logs(f"{pod}_").count("checked") == 2)
-            assert seen_by(site, name) == hashes[name]
+            restart_and_check(site, name, hashes[name])
         assert "fuse.weightline" not in site.node.box.run("cat", "/proc/self/mountinfo")
-        site.plane.kubectl("delete", "pods", "--all", "--timeout=60s")
-        eventually(lambda: not list(site.node.box.path("/var/lib/kubelet/pods").glob("*/volumes/*csi/*")))
+        delete_every_pod(site)

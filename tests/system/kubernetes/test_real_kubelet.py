@@ -432,3 +432,22 @@ def test_a_pod_mounts_the_parts_that_its_attributes_and_its_worker_index_name(si
     await_shown(site, "beyond", "has only the parts 0 to 2")
     create("unlabelled", "worker-index")
     await_shown(site, "unlabelled", "which this Pod lacks")
+
+
+def test_gpus_that_a_pod_claims_through_dra_count_against_its_quota(site: Installation) -> None:
+    """Last, since it makes a team. No driver prepares the devices, which a refused Pod does not need."""
+    site.publish("ok/claimed:1")
+    site.client.set_team("ok", 1)
+    pool = {"name": NODE, "generation": 1, "resourceSliceCount": 1}
+    devices = [{"name": "a"}, {"name": "b"}]
+    request = {"name": "gpus", "exactly": {"deviceClassName": "any", "count": 2}}
+    for kind, spec in {
+        "DeviceClass": {},
+        "ResourceSlice": {"driver": "gpu.example.com", "nodeName": NODE, "pool": pool, "devices": devices},
+        "ResourceClaim": {"devices": {"requests": [request]}},
+    }.items():
+        body = {"apiVersion": "resource.k8s.io/v1", "kind": kind, "metadata": {"name": "any"}, "spec": spec}
+        site.plane.kubectl("create", "--filename=-", stdin=json.dumps(body))
+    claims = [{"name": "gpus", "resourceClaimName": "any"}]
+    site.create("claimer", "ok/claimed:1", gated=True, resourceClaims=claims)
+    await_shown(site, "claimer", "2 GPUs would take the team ok beyond its quota of 1")

@@ -18,6 +18,8 @@ rules:
   # To learn all of a Pod's volumes, and to show what it waits for.
   - {apiGroups: [""], resources: [pods], verbs: [get]}
   - {apiGroups: [""], resources: [events], verbs: [create, patch]}
+  # To count the GPUs that a Pod claims against its team's quota.
+  - {apiGroups: [resource.k8s.io], resources: [resourceclaims], verbs: [get]}
   # To ask the gate controller to enrol this node.
   - {apiGroups: [certificates.k8s.io], resources: [certificatesigningrequests], verbs: [create, get]}
   {{- if or $node.rackLabel (.Values.sites | default dict).gateways }}

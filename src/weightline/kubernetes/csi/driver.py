@@ -15,12 +15,14 @@ from weakref import WeakValueDictionary
 
 from lightkube import ApiError, AsyncClient
 from msgspec.structs import replace
+from msgspec.structs import replace
 
 from weightline.agent.pods.mounts import identity
 from weightline.kubernetes.csi import binding, protocol
 from weightline.kubernetes.csi.checks import Checks
 from weightline.kubernetes.csi.notes import Notes, name_of
 from weightline.kubernetes.csi.progress import Progress
+from weightline.kubernetes.devices import count_claimed_gpus
 from weightline.kubernetes.objects import Pod
 from weightline.kubernetes.pods import DIRECT_IO, DRIVER, copy_in, owner_of, sources_of, spec_of, version_in
 from weightline.protocol import volumes
@@ -86,7 +88,8 @@ class Driver:
             self._progress.asked(owner)
             try:
                 version_in(context)
-                call = _call_for(target, context, owner, await self._read_pod(owner))
+                pod = await self._read_pod(owner)
+                call = _call_for(target, context, pod, await self._count_claimed_gpus(pod))
                 await _first_of(self._mount(call), self._fail_once_deleted(owner))
             except WeightlineError as error:
                 if error.reason.code is not Code.NOT_FOUND:
@@ -201,6 +204,18 @@ class Driver:
             await asyncio.sleep(API_RETRY_S)
         return pod
 
+    async def _count_claimed_gpus(self, pod: Pod) -> int:
+        owner = owner_of(pod)
+        while True:
+            try:
+                async with asyncio.timeout(PATIENCE_S):
+                    return await count_claimed_gpus(self._client, pod)
+            except Exception as error:  # The client's errors share no base class.
+                log.warning("cannot read the claims of Pod %s/%s: %r", owner.namespace, owner.name, error)
+            self._explain(owner, "this node cannot read the Pod's ResourceClaims", "api_server_away")
+            await asyncio.sleep(API_RETRY_S)
+            await self._try_to_read(owner)
+
     async def _fail_once_deleted(self, owner: Owner) -> NoReturn:
         """The kubelet lets the call of a deleted Pod run on, which would evict and fetch for nobody."""
         while True:
@@ -300,11 +315,12 @@ def _read_context(context: dict[str, str]) -> Owner:
     return owner
 
 
-def _call_for(target: str, context: dict[str, str], owner: Owner, pod: Pod) -> volumes.Acquire:
+def _call_for(target: str, context: dict[str, str], pod: Pod, claimed_gpus: int) -> volumes.Acquire:
     """The kubelet names one volume in each call, and the pin must cover them all."""
     if not (spec := spec_of(pod)):
         raise WeightlineError(Code.BAD_REQUEST, "Weightline's volumes must be inline, not persistent volumes")
-    return volumes.Acquire(target, copy_in(context, pod), owner, spec, _reads_directly(pod))
+    spec = replace(spec, gpu_shares=spec.gpu_shares + claimed_gpus)
+    return volumes.Acquire(target, copy_in(context, pod), owner_of(pod), spec, _reads_directly(pod))
 
 
 def _reads_directly(pod: Pod) -> bool:

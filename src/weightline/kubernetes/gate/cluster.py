@@ -118,7 +118,9 @@ class Cluster:
         uid, phase = owner_of(pod).uid, pod.status.phase if pod.status else None
         if not pod.spec.nodeName or has_ended(pod):
             return self.remove_pod(uid)
-        if uid not in self._bound and ((gpus := gpus_of(pod)) or gpu_shares_of(pod)):
+        if uid not in self._bound and (
+            (gpus := gpus_of(pod)) or gpu_shares_of(pod) or pod.spec.resourceClaims
+        ):
             ours = mounts_a_copy(pod)
             self._bound[uid] = _Bound(pod.spec.nodeName, gpus, ours)
             self._count(self._bound[uid], 1)

@@ -19,7 +19,7 @@ from weightline.records.machines import Duty, Machine, Node
 from weightline.records.pods import POD_RUNTIME, PodAccess, PodGroup, PodRequest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
-from weightline.records.teams import owners_of
+from weightline.records.teams import owners_of, team_of_pod
 
 
 class Pods:
@@ -38,7 +38,7 @@ class Pods:
             self._starts.stop(known)  # The Pod's rank has changed.
         try:
             spec = self._accepted(request)
-            self._check_quota(spec)
+            self._check_quota(spec, spec.charged_gpus)
         except WeightlineError as error:
             return self._starts.refuse(_as_pod(request.spec), error.reason, request.owner)
         self._planner.requested(spec, 1, self._cache.now)
@@ -79,8 +79,9 @@ class Pods:
         if machine.duty is Duty.DRAINING:
             message = f"machine {machine.name} is drained; delete this Pod, or run `weightline uncordon`"
             raise WeightlineError(Code.CONFLICT, message)
+        # Only its node can tell which GPUs it has claimed through DRA.
+        self._check_quota(spec, max(0, spec.charged_gpus - (known.spec.charged_gpus if known else 0)))
         if known is None:
-            self._check_quota(spec)
             self._planner.requested(spec, 1, cache.now)
         start = known or self._starts.new(spec, owner=request.owner)
         claimed = replace(start, spec=replace(spec, machine=machine.name), owner=request.owner)
@@ -128,8 +129,8 @@ class Pods:
             if reason and start.state is State.QUEUED:
                 self._cache.end(start, State.FAILED, reason)
 
-    def _check_quota(self, spec: StartSpec) -> None:
-        charged = replace(spec, gpus=spec.charged_gpus)
+    def _check_quota(self, spec: StartSpec, more_gpus: int) -> None:
+        charged = replace(spec, gpus=more_gpus)
         for team in owners_of(spec, self._cache.state.teams):
             if reason := self._starts.within_quota(replace(charged, team=team), 1)[1]:
                 raise WeightlineError.of(reason)
@@ -145,7 +146,7 @@ class Pods:
         if reason:
             raise WeightlineError.of(reason)
         refuse_under_consent(self._cache, spec)
-        team = next(iter(owners_of(spec, self._cache.state.teams)), "")
+        team = team_of_pod(spec, self._cache.state.teams)
         shares = max(0, min(MAX_GPUS, request.spec.gpu_shares)) if self._cache.format >= LEVEL else 0
         return replace(spec, team=team, gpu_shares=shares)
 

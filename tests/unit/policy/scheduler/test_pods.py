@@ -11,6 +11,7 @@ from weightline.records.pods import NOT_ALLOWED, POD_RUNTIME, PodAccess, PodGrou
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 from weightline.records.starts import Owner, Start, StartSpec, State
+from weightline.records.teams import claimant_of, team_of
 
 
 def request(
@@ -327,3 +328,20 @@ def test_a_pod_that_has_left_the_api_gives_its_shares_of_gpus_back() -> None:
     fleet.mounted("k0", replace(pod, spec=replace(pod.spec, gpu_shares=2)))
     fleet.submit(commands.SteerPods((), ("a",)))
     assert fleet.catalog.quotas.used("poor") == 0
+
+
+def test_gpus_that_only_the_node_knows_of_are_checked_when_it_claims_a_steered_start() -> None:
+    fleet, pod = with_quotas(poor=3), request("a", "poor/m:1", gpus=1)
+    fleet.steer(pod)
+    too_many, enough = (replace(pod, spec=replace(pod.spec, gpu_shares=count)) for count in (3, 2))
+    assert fleet.claim("k0", too_many).refusal.cause == "over_quota"
+    fleet.mounted("k0", enough)
+    assert fleet.catalog.quotas.used("poor") == 3
+
+
+def test_a_pod_of_two_teams_shows_neither_the_others_version() -> None:
+    fleet = with_quotas(rich=8, poor=2)
+    both = fleet.mounted("k0", request("a", "rich/m:1", "poor/m:1", gpus=1))
+    one = fleet.mounted("k0", request("b", "m:1", "poor/m:1", gpus=1))
+    assert [team_of(each, fleet.catalog.teams) for each in (both, one)] == ["", "poor"]
+    assert [claimant_of(each) for each in (both, one)] == ["", "poor"]
