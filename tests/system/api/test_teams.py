@@ -28,6 +28,7 @@ NAMING_NOTHING = {
     *("part_copies", "retired", "purged", "origin_broken", "last_used_at", "unheard", "site", "last"),
     *("used_within_s", "dry_run", "max_surge", "max_unavailable", "drain_s", "min_ready_s", "canary"),
     *("reload", "create", "alias", "attached", "filter", "window_s", "search", "show", "before"),
+    "focus",  # Like a search, it finds nothing of another team's.
 }
 UNLOGGED = {
     *("create_starts", "stop_start", "stop_starts", "steer_pods", "describe_nodes"),
@@ -150,6 +151,8 @@ def test_no_read_tells_of_another_team(fleet):
         ["ours/m:1"],
         ["public/base:1"],
     ]
+    focus = http("GET", "/v1/console?focus=rival/m:1").body["focus"]
+    assert focus == {"version": "rival/m:1", "holders": [], "serving": [], "waiting": [], "exists": False}
     ours = fleet.ours.client
     assert {start.team for start in ours.starts()} == {"ours"}
     assert (ours.status().deployments, ours.status().versions, ours.status().starts["running"]) == (1, 2, 2)

@@ -46,7 +46,7 @@ def test_a_team_is_told_of_no_deployment_but_its_own(text, name):
 def test_a_team_is_told_of_no_start_but_its_own_unless_it_gave_the_id():
     own, other = start_id(1.0), start_id(2.0)
     starts = {
-        id: SimpleNamespace(deployment=None, spec=StartSpec(version))
+        id: SimpleNamespace(deployment=None, owner=None, spec=StartSpec(version))
         for id, version in ((own, "a/m:1"), (other, "b/m:1"))
     }
     viewer, refusal = Viewer("a", {"a", "b"}, starts), {"message": f"'{other}' is not a known start"}
