@@ -15,7 +15,6 @@ from weakref import WeakValueDictionary
 
 from lightkube import ApiError, AsyncClient
 from msgspec.structs import replace
-from msgspec.structs import replace
 
 from weightline.agent.pods.mounts import identity
 from weightline.kubernetes.csi import binding, protocol
