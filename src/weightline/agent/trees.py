@@ -13,6 +13,8 @@ Excuse = Callable[[str, OSError], bool]
 
 DEEPEST_BYTES = 2048
 """Far below a root, paths get too long for the kernel. No path in a version comes near this."""
+_MOST_OPEN = 200
+"""Each level of `os.fwalk` takes a descriptor and a frame of Python's stack."""
 
 
 def walk(
@@ -30,6 +32,14 @@ def walk(
                 yield path, status
                 if stat.S_ISDIR(status.st_mode) and not is_too_deep(path):
                     folders.append(f"{path}/")
+
+
+def walk_opened(root: str) -> Iterator[tuple[str, list[str], int]]:
+    """Yields each folder's path below the root, its entries, and a descriptor that no link can redirect."""
+    for path, folders, files, descriptor in os.fwalk(root):
+        if is_too_deep(below := os.path.relpath(path, root)) or below.count("/") >= _MOST_OPEN:
+            raise OSError(errno.ENAMETOOLONG, "it is too deep")
+        yield below, [*folders, *files], descriptor
 
 
 def is_too_deep(path: str) -> bool:

@@ -14,7 +14,7 @@ from tests.support.agent.confined import shell, write
 from tests.support.agent.launcher import is_gone, kill_servers, launcher, until, web
 from tests.support.agent.loop_disk import can_mount
 from weightline.agent import trees
-from weightline.agent.launcher import keeper_handle, processes
+from weightline.agent.launcher import cache_seals, keeper_handle, processes
 from weightline.agent.launcher.caches import Caches
 from weightline.agent.launcher.keeper_record import LaunchSpec
 from weightline.agent.store.directory import Directory
@@ -80,6 +80,16 @@ def test_an_idle_cache_over_its_cap_is_deleted_whatever_it_holds(home, user, mes
         return not list(home.glob("cache-of-*/*"))
 
     assert as_user(user, home, work)
+
+
+async def test_a_deep_cache_is_neither_sealed_nor_inherited(home):
+    caches = Caches(home, cap_bytes=10**9)
+    (folder := Path(caches.folder("r", "m:1"))).mkdir(parents=True)
+    nest(folder, 1010)
+    with pytest.raises(OSError, match="too deep"):
+        cache_seals.sync(str(folder))
+    caches._inherit(folder, heir := Path(caches.folder("r", "m:2")))
+    assert not heir.exists()
 
 
 @pytest.mark.parametrize("user", [0, NOBODY])

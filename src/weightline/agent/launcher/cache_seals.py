@@ -4,7 +4,6 @@ Whatever cuts a later write short leaves another fingerprint, so no record of th
 these functions block.
 """
 
-import errno
 import os
 import stat
 from contextlib import suppress
@@ -44,10 +43,8 @@ def mark_opened(folder: str) -> None:
 
 def sync(folder: str) -> None:
     """Raises OSError. It follows no link, since a server may be changing the folder."""
-    for path, _, files, parent in os.fwalk(folder):
-        if trees.is_too_deep(os.path.relpath(path, folder)):
-            raise OSError(errno.ENAMETOOLONG, "it is too deep")
-        for name in files:
+    for _, names, parent in trees.walk_opened(folder):
+        for name in names:
             with suppress(FileNotFoundError):
                 if stat.S_ISREG(os.stat(name, dir_fd=parent, follow_symlinks=False).st_mode):
                     with open(os.open(name, os.O_NOFOLLOW | os.O_NONBLOCK, dir_fd=parent), "rb") as file:

@@ -259,11 +259,9 @@ def _fill(folder: Path, contents: Path) -> None:
 
 def _copy_untrusted(source: Path, target: Path, most_bytes: int) -> None:
     """A server may be changing the source, so no link is followed: it could lead to the agent's secrets."""
-    for path, folders, files, parent in os.fwalk(source):
-        if trees.is_too_deep(below := os.path.relpath(path, source)):
-            raise OSError(errno.ENAMETOOLONG, "it is too deep")
+    for below, names, parent in trees.walk_opened(str(source)):
         (target / below).mkdir()
-        for name in (*folders, *files):
+        for name in names:
             copy = target / below / name
             with suppress(FileNotFoundError):
                 mode = os.stat(name, dir_fd=parent, follow_symlinks=False).st_mode

@@ -13,6 +13,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 
+from weightline.agent import trees
 from weightline.agent.store.files import open_file
 from weightline.common.chunks import MAX_CHUNK_BYTES, digest_of, hash_chunks
 from weightline.common.threads import try_to_start
@@ -106,7 +107,7 @@ class _Import:
         """The size and path of each candidate. Shards often have one size, so the right names come first."""
         sizes, deadline = {file.bytes for file in self._targets.values()}, time.monotonic() + SEARCH_S
         found: dict[tuple[int, int], tuple[int, str]] = {}
-        for path in (f"{parent}/{name}" for parent, _, names in os.walk(self._folder) for name in names):
+        for path in (f"{self._folder}/{below}" for below, _ in trees.walk(self._folder, lambda *_: True)):
             if self._left or time.monotonic() > deadline:
                 break
             with suppress(OSError):
