@@ -29,10 +29,12 @@ class Upheaval(Data, order=True):
     """The generation of its catalog, or the tenure that began or ended."""
     spares_until: float = 0.0
     """The place in the order of the newest tag that is from before it. 0 if the rule was set after it."""
+    tenure: int = 0
+    """That of a restored site, since the generations of two clusters under one name cannot be compared."""
 
     @property
-    def subject(self) -> tuple[str, str, str, bool]:
-        return self.kind, self.fleet, self.site, self.guest
+    def subject(self) -> tuple[str, str, str, bool, int]:
+        return self.kind, self.fleet, self.site, self.guest, self.tenure
 
 
 class Retention(Data, tag="retention", order=True):

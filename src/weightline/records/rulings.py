@@ -53,7 +53,7 @@ class Taken(Data, tag="taken"):
     contents: tuple[str, ...]
     """A hash of its files and terms. There can be two only if the origin was set back."""
     site: str = ""
-    """The one that saved it, and so can say which files it has."""
+    """The name of the one that saved it. Another cluster may have that name, or have taken it since."""
     at: float = 0.0
     tentative: bool = False
     """It is only this site's vote. The version is saved once a majority has voted for the same contents."""

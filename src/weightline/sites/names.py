@@ -300,17 +300,17 @@ class SharedNames:
 
     async def _ask_origin(self, name: str) -> Finding:
         try:
-            claim, was_claimed = await self._origin.sure_claim_of(name)
+            known = self._catalog.state.taken.get(name)
+            (claim, was_claimed), purged = await asyncio.gather(
+                self._origin.sure_claim_of(name), self._origin.is_purged(name)
+            )
             if claim is None or not await self._is_saved(claim):
                 is_shown_free = await self.consult_register(name)
                 return Finding(is_free=True, was_claimed=was_claimed or not is_shown_free)
-            # One round trip will do, since that site cannot have purged it without a ruling.
-            would_know = self.hearsay.is_caught_up and self._sites.is_reachable(claim.site)
-            if would_know and name not in self._catalog.state.rulings:
-                return Finding(claim)
-            purged = await self._origin.is_purged(name)
             # A cluster outside the fleet purges without asking, so it must be able to see this one first.
-            if not purged and claim.site not in self._sites.others():
+            # It may have a member's name, but it has told the fleet of no save.
+            is_the_fleets = known and not known.tentative and claim.site in self._sites.others()
+            if not (purged or is_the_fleets):
                 purged = not await self._origin.note_saved(name, self._catalog.cluster)
         except WeightlineError:
             return Finding()

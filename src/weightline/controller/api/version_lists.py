@@ -32,7 +32,7 @@ class NamesWanted(Data):
     after: str
     limit: int
     asked: frozenset[str]
-    """Each of these sites names what it has saved itself, so the others need not."""
+    """Always empty. A site of 0.7.0 requires it, and leaves out what was saved under these names."""
     hidden: frozenset[str] = frozenset()
     """The teams whose versions are left out."""
     team: str = ""
@@ -58,17 +58,9 @@ async def page_of_versions(
 ) -> Page[VersionView]:
     sites, hidden = api.core.sites, frozenset(viewer.teams) - {viewer.team}
     peers = nearest_trusted(sites) if api.core.names.are_shared and not used_here else []
-    asked, names_at = list(filter(sites.is_reachable, peers)), dict[str, list[str]]()
-    while len(names_at) < len(asked):
-        names_at, failures = await ask_each(
-            sites,
-            asked,
-            NAMES,
-            NamesWanted(after, limit + 1, frozenset(asked), hidden, viewer.team),
-            ANSWER_S,
-        )
-        if failures:
-            asked, names_at = list(names_at), {}
+    wanted_names = NamesWanted(after, limit + 1, frozenset(), hidden, viewer.team)
+    names_at, _ = await ask_each(sites, filter(sites.is_reachable, peers), NAMES, wanted_names, ANSWER_S)
+    asked = [site for site in peers if site in names_at]
     source = {name: site for site in reversed(asked) for name in names_at[site]}
     source |= dict.fromkeys(islice(filter(viewer.may_use, api.names.after(Version, after)), limit + 1), "")
     names, wanted = sorted(source)[:limit], defaultdict[str, list[str]](list)
@@ -122,11 +114,10 @@ def _shown_to(site: Site, api: Api, names: Iterable[str]) -> Iterator[Version | 
 async def _names_for(api: Api, sender: Site, wanted: NamesWanted) -> list[str]:
     await api.catch_up()
     api.require_all_versions()
-    others = wanted.asked & api.core.sites.others().keys()
     hidden = wanted.hidden.union(api.state.teams.keys() - {wanted.team} if wanted.team else ())
     usable = (name for name in api.names.after(Version, wanted.after) if not owner_of(name, hidden))
     shown = _shown_to(sender, api, usable)
-    names = (version.name if version and version.claimant.site not in others else None for version in shown)
+    names = (version.name if version else None for version in shown)
     return await api.pacer.collect(names, lambda found: len(found) >= min(wanted.limit, MAX_PAGE_ITEMS + 1))
 
 

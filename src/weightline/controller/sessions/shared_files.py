@@ -45,18 +45,17 @@ class SharedFiles:
         seats = [seat_of(site) for name, site in known.items() if site.own or name in answers]
         # The origin may have been set back, and then only a majority knows every name.
         can_tell = (me and me.removed) or is_majority(bench_of(known), seats)
-        needed = await self._claimed_among(hashes, set(answers)) if can_tell else hashes
+        needed = await self._claimed_among(hashes) if can_tell else hashes
         return [*answers.values(), FileUses(tuple(f for f in files if f.sha256 in needed), frozenset())]
 
     async def _ask(self, hashes: frozenset[str]) -> dict[str, FileUses]:
         peers = filter(self._sites.is_reachable, nearest_trusted(self._sites))
         return (await ask_each(self._sites, peers, USES, hashes, ANSWER_S))[0]
 
-    async def _claimed_among(self, hashes: frozenset[str], answered: set[str]) -> frozenset[str]:
+    async def _claimed_among(self, hashes: frozenset[str]) -> frozenset[str]:
         """A name that is taken, and whose claim is lost, may have any file."""
         state = self._catalog.state
-        settled = {name for name, taken in state.taken.items() if taken.site in answered}
-        settled.update(state.versions, (name for name, ruling in state.rulings.items() if ruling.purged))
+        settled = {*state.versions, *(name for name, ruling in state.rulings.items() if ruling.purged)}
         due = state.taken.keys() - settled
         async with self._reading:
             for each in await self._origin.saved_beyond(settled | self._claimed.keys(), note_damage=False):

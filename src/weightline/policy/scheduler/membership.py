@@ -7,7 +7,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.sites import membership, quorum
 from weightline.policy.sites.membership import own_site
 from weightline.records import commands
-from weightline.records.catalog import Deletion
+from weightline.records.catalog import Change, Deletion
 from weightline.records.levels import LEVEL, SITES_LEVEL, require_format
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
@@ -42,10 +42,19 @@ def apply(cache: SchedulerCache, command: commands.AboutMembership) -> None:
 def _merge(cache: SchedulerCache, *sites: Site) -> None:
     state, before = cache.state, own_site(cache.state.sites)
     for change in membership.changes_for(state.sites, {site.name: site for site in sites}):
-        cache.write(change)
+        _write(cache, change)
     if before and (after := own_site(state.sites)) and after.since != before.since:
         for name in list(state.invitations):
             cache.write(Deletion(Invitation, name))
+
+
+def _write(cache: SchedulerCache, change: Change) -> None:
+    """A name's next holder may have an older catalog than the last had."""
+    if isinstance(change, Site) and (dealings := cache.state.dealings.get(change.name)):
+        old = cache.state.sites.get(change.name)
+        if old is None or quorum.seat_of(old) != quorum.seat_of(change):
+            cache.write(replace(dealings, their_generation=0))
+    cache.write(change)
 
 
 def _describe(cache: SchedulerCache, command: commands.DescribeSite) -> None:
@@ -88,7 +97,7 @@ def _admit(cache: SchedulerCache, command: commands.AdmitSite) -> None:
     site = membership.admission(cache.state.sites, invitation, command.site, cache.now)
     if site.tenure != command.site.tenure:
         raise membership.name_taken(site.name)
-    cache.write(site)
+    _write(cache, site)
     if invitation and not invitation.used_by:
         cache.write(replace(invitation, used_by=site.name))
 

@@ -55,7 +55,7 @@ def restores(sites: Mapping[str, Site], accounts: Mapping[str, Account]) -> list
 
 def restore_of(site: Site | None, generation: int) -> Upheaval:
     site = site or Site("")
-    return Upheaval("restore", site.fleet, site.name, site.guest, generation)
+    return Upheaval("restore", site.fleet, site.name, site.guest, generation, tenure=site.tenure)
 
 
 def joins_and_removals(sites: Mapping[str, Site]) -> Iterator[Upheaval]:

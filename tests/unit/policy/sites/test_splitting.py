@@ -161,3 +161,11 @@ def test_no_share_is_taken_across_a_restore_and_a_stopped_replica_gets_a_tombsto
         "refused",
     ]
     assert {*home.ended, *home.catalog.starts} == set(ids)
+
+
+def test_an_older_cluster_that_takes_a_freed_name_has_its_share_taken(home):
+    home.scheduler.observe(Site("home", own=True, fleet="f"), home.now)
+    home.submit(commands.NoteDealings(Dealings("x", their_generation=7)))
+    home.submit(commands.MergeSites((Site("home", own=True, fleet="f"), Site("x", fleet="f", tenure=1))))
+    take = commands.TakeShare("key", SPEC, 1, (f"s-{0:019x}-x",), (), generation=1, askers_generation=6)
+    assert not home.submit(take).refusal

@@ -61,3 +61,10 @@ def test_a_guests_restore_spares_only_what_admits_it():
 
 def test_which_tags_came_before_is_not_settled_while_a_trusted_site_is_silent():
     assert informed(rule := set_among(A, B), by_name(A, B), accounts(restored="")) == rule
+
+
+def test_a_rule_takes_note_of_an_older_cluster_under_a_freed_name():
+    rule = informed(set_among(A, B), by_name(A, B), accounts() | {"b": Account(9)})
+    heir = Site("b", tenure=1)
+    rule = informed(rule, by_name(A, heir), accounts("b"))
+    assert not rule.unaware_of(known_here(by_name(Site("a"), Site("b", own=True, tenure=1)), 1))
