@@ -74,7 +74,7 @@ _LIMITS: dict[str, list[_Limit]] = {
             "A new key gets the cause `keys_full`. The command line and the Python client go on working.",
         ),
         ("Events from which a stream can resume", eventlog.MAX_EVENTS, "An older id gets `events_expired`."),
-        ("Entries in `changes`", changes.MAX_CHANGES, "The oldest are deleted."),
+        ("Entries in `changes`", changes.MAX_CHANGES, "The most repeated call loses its oldest."),
     ],
     "Calls": [
         ("A request's body", size(limits.MAX_REQUEST_BYTES)),

@@ -35,7 +35,7 @@ def init(
     dir
         A new folder. It gets one folder for each controller, cluster.json, join.token and gate.token.
     controller
-        HOST[:PORT] of each of 3 or 5 controllers. Each uses PORT (7401) and the next three.
+        HOST[:PORT] of each controller: 3 or 5, or 1 for a trial. Each uses PORT (7401) and the next three.
     origin
         s3://, gs:// or az://BUCKET/PREFIX; or the HOST[:PORT] that will run `weightline origin`.
     origin_option

@@ -25,7 +25,7 @@ def token(
 
     Args:
         name: What `changes` calls its holder.
-        role: What it may do. `publish` saves versions and nothing more.
+        role: What it may do. `publish` only saves versions and looks one up by name.
         team: Confine it to this team's versions, deployments and starts.
         days: How long it lasts. Without this it lasts until it is revoked.
         revoke: Revoke the token of this name.

@@ -70,7 +70,7 @@ async def uncordon(api: Api, body: MachinesBody, key: str | None) -> Page[Machin
 async def drain(api: Api, body: views.DrainBody, key: str | None) -> Page[MachineView]:
     """Empty these machines, replacing deployments' replicas first.
 
-    With `within_s`, their servers have gone by then, even if nothing has replaced them.
+    With `within_s`, the servers that agents launched have gone by then, even if nothing has replaced them.
     """
     if body.within_s is None:
         return await _change(api, SetDuty(body.machines, Duty.DRAINING), key)
