@@ -18,7 +18,7 @@ from weightline.records.reports import Holding
 from weightline.records.retention import Retention
 from weightline.records.rulings import Fact, Ruling
 from weightline.records.sites import Bench, Invitation, Site
-from weightline.records.starts import Start, StartSpec
+from weightline.records.starts import RefusedCall, Start, StartSpec
 from weightline.records.teams import NamedToken
 from weightline.records.versions import Claimant, Damage, Terms
 from weightline.records.views import StartView
@@ -39,6 +39,8 @@ class StopStarts(Data, tag=True):
     """Of the version's starts, only this team's."""
     lost: dict[str, tuple[str, ...]] = {}
     """Lost replicas, whose servers may run on: the machines of each, by its `server_id`."""
+    spent_on: RefusedCall | None = None
+    """It stops nothing, and only uses up the key of that call."""
 
 
 class SaveVersion(Data, tag=True):

@@ -403,6 +403,13 @@ class EndedStart(Data, tag="ended"):
     start: Start
 
 
+class RefusedCall(Data):
+    """A call that a controller refused before it had made a command of it."""
+
+    call: str
+    reason: Reason
+
+
 class Request(Data, tag="request"):
     """Remembers the answer to an idempotency key."""
 
@@ -422,6 +429,7 @@ class Request(Data, tag="request"):
     """The version whose save took this key before it claimed the name at the origin."""
     held: bytes = b""
     """For another site's share: the whole request, which that site asks back if it is restored."""
+    spent_on: RefusedCall | None = None
 
     @classmethod
     def of(cls, name: str, body_digest: str, starts: Sequence[Start], refusal: Reason | None) -> "Request":

@@ -3,7 +3,7 @@
 import asyncio
 from unittest.mock import patch
 
-from tests.support.simulation.fleet_stories import STORIES, Story
+from tests.support.simulation.fleet_stories import STORIES, Story, _cause_of
 from tests.support.simulation.fleet_stories import tell as tell_any
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.names import SharedNames
@@ -256,9 +256,23 @@ async def a_slow_clock_does_not_age_a_tag_that_is_published_again(world: SharedN
     assert [name for name, version in a.state.versions.items() if version.retired] == ["m:1"]
 
 
+async def a_refused_purge_gets_the_same_refusal_under_its_key(world: SharedNames) -> None:
+    a, _ = await _pair(world)
+
+    async def refusal(call) -> str | None:
+        return await _cause_of(a.call(lambda api: call(api, "m:1", versions.ForceQuery(), "key")))
+
+    assert (first := await refusal(versions.purge_version))
+    await a.call(lambda api: versions.retire_version(api, "m:1", versions.ForceQuery(), None))
+    assert await refusal(versions.purge_version) == first != "key_conflict"
+    assert await refusal(versions.retire_version) == "key_conflict"
+    assert not a.state.versions["m:1"].purged
+
+
 PURGES: dict[str, Story] = {
     story.__name__: story
     for story in (
+        a_refused_purge_gets_the_same_refusal_under_its_key,
         a_rule_does_not_spread_what_its_site_purged_before_it_joined,
         a_fleet_keeps_what_its_removed_founder_saved_before_it_had_a_name,
         a_fleet_keeps_what_a_site_purges_after_it_has_moved_to_another,

@@ -98,7 +98,7 @@ async def forget(api: Api, body: MachinesBody, key: str | None) -> Page[MachineV
         await api.core.submit(SetDuty(names, Duty.DRAINING), key and f"{key}/{new_id()}", unless_used=key)
 
     relying_on: tuple[str, ...] = ()
-    async with final_under(api, key):
+    async with final_under(api, key, "forget", body):
         check_idle(api.state, body.machines)
         relying_on = await api.core.departures.confirm(body.machines, drain_first)
     return await _change(api, ForgetMachines(body.machines, relying_on), key)
@@ -179,7 +179,10 @@ async def _submit_in_slices(api: Api, command: SetDuty | DrainBy | DeclareDead, 
     Each machine's starts change with it, which for a whole fleet would hold the leader up for seconds.
     """
     await api.catch_up()
-    async with using_up(api, key), final_under(api, _key_of_slice(key, 0)):
+    async with (
+        using_up(api, key),
+        final_under(api, _key_of_slice(key, 0), type(command).__name__, command.machines),
+    ):
         for name in command.machines:
             if not (isinstance(command, DeclareDead) and is_only_enrolled(api.state, name)):
                 api.machine(name)

@@ -115,7 +115,7 @@ async def enrol_node(api: Api, name: str, body: pods.KeyBody, key: str | None) -
 async def forget_node(api: Api, name: str, key: str | None) -> pods.Described:
     """Give up on a node that is silent or whose Node is deleted, revoke its key and free its name."""
     await api.catch_up()
-    async with final_under(api, key):
+    async with final_under(api, key, "forget node", name):
         if not _is_unregistered(api, name):
             if not (machine := api.machine(name)).spec.kubernetes:
                 raise WeightlineError(Code.FORBIDDEN, f"machine {name} is not a Kubernetes node")

@@ -3,20 +3,23 @@
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
+from blake3 import blake3
+from msgspec import msgpack
+
 from weightline.controller.api.context import Api
 from weightline.controller.leader.history import ONCE_KEY_PREFIX
 from weightline.records.commands import StopStarts
 from weightline.records.keys import OUT_OF_TIME
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import Request
+from weightline.records.starts import RefusedCall, Request
 
 _NOT_FINAL = (Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE, Code.OVERLOADED)
 
 
-async def use_up(api: Api, key: str) -> bool:
+async def use_up(api: Api, key: str, spent_on: RefusedCall | None = None) -> bool:
     """Makes the leader refuse any other command under that key. False if one has it already."""
     try:
-        await api.core.submit(StopStarts(), key)
+        await api.core.submit(StopStarts(spent_on=spent_on), key)
     except WeightlineError as error:
         if error.reason.code is not Code.KEY_CONFLICT:
             raise
@@ -48,13 +51,23 @@ def partly_done(done: str, error: WeightlineError) -> WeightlineError:
 
 
 @asynccontextmanager
-async def final_under(api: Api, key: str | None) -> AsyncIterator[None]:
+async def final_under(api: Api, key: str | None, *call: object) -> AsyncIterator[None]:
     """For checks before a command. If one refuses the call, no late copy of it can pass them and land.
 
     If another copy has reached the leader first, the refusal is dropped, and the command gets its outcome.
+    `call` tells this call from any other, so that a repeat gets the same refusal.
     """
+    digest = blake3(msgpack.encode(call)).hexdigest(16)
+    earlier = await api.core.catalog.read(Request, [ONCE_KEY_PREFIX + key]) if key is not None else {}
+    for request in earlier.values():
+        if request.spent_on and request.spent_on.call == digest:
+            raise WeightlineError.of(request.spent_on.reason)
     try:
         yield
     except WeightlineError as error:
-        if key is None or error.reason.code in _NOT_FINAL or await use_up(api, key):
+        if (
+            key is None
+            or error.reason.code in _NOT_FINAL
+            or await use_up(api, key, RefusedCall(digest, error.reason))
+        ):
             raise

@@ -4,6 +4,7 @@ import asyncio
 import heapq
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import chain
 from typing import Annotated
 
@@ -97,7 +98,8 @@ async def retire_version(api: Api, version: str, query: ForceQuery, key: str | N
     Unless `force` is set, it is refused while a deployment needs the version to replace replicas, or while a
     trusted site cannot be asked.
     """
-    unheard = await purging.retire(api.core, version, query.force, key, lambda: final_under(api, key))
+    final = partial(final_under, api, key, "retire", version, query)
+    unheard = await purging.retire(api.core, version, query.force, key, final)
     return replace(api.render.version(await api.whole_version(version)), unheard=unheard or UNSET)
 
 
@@ -109,7 +111,8 @@ async def purge_version(api: Api, version: str, query: ForceQuery, key: str | No
     fleet has the version.
     """
     api.require_all_versions()
-    return await purging.purge(api.core, version, query.force, key, lambda: final_under(api, key))
+    final = partial(final_under, api, key, "purge", version, query)
+    return await purging.purge(api.core, version, query.force, key, final)
 
 
 @routes(f"GET {_VERSION}", "read", Lane.READ, also=("publish",))

@@ -325,6 +325,8 @@ class Term:
                 request = replace(request, deployment=msgpack.encode(outcome.deployment))
             if refusal is None and isinstance(submit.command, TakeShare):
                 request = replace(request, held=submit.command.held)
+            if isinstance(submit.command, StopStarts):
+                request = replace(request, spent_on=submit.command.spent_on)
             request = request.shortened()
             # A body's key that is not the one out of time stays free, for a retry with a new header.
             for key in (name for name in names if not late or times[name] or name == submit.unless_used):
@@ -448,6 +450,8 @@ def _as_requested(command: Command) -> Command:
         return SplitStarts(command.key, command.spec, command.replicas, command.regions)
     if isinstance(command, SetDeployment | ChangeDeployment):
         return replace(command, asker=None)
+    if isinstance(command, StopStarts):
+        return replace(command, spent_on=None)
     if isinstance(command, DrainBy):
         return replace(command, deadline=replace(command.deadline, id="", at=0.0))
     if isinstance(command, TakeShare):
