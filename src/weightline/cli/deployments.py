@@ -112,7 +112,7 @@ def scale(
     if wait:
         stopped = wait_aloud(client, stopped)
     print_starts(stopped, json)
-    return require_exited(stopped) if wait else None
+    return require_exited(client, stopped, deployment=name) if wait else None
 
 
 def promote(

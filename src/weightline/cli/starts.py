@@ -89,7 +89,7 @@ def stop(
         stopped = wait_aloud(client, stopped)
     print_starts(stopped, json)
     if wait:
-        require_exited(stopped)
+        require_exited(client, stopped, version=version)
 
 
 def starts(

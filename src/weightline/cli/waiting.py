@@ -1,14 +1,15 @@
 """Waiting for starts, in lines that also suit a pipe or a log."""
 
 import sys
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from contextlib import suppress
+from urllib.parse import urlencode
 
 from weightline.cli.output import printable
 from weightline.client import Client
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, State
-from weightline.records.views import StartView
+from weightline.records.views import Page, StartView
 
 LOOK_S = 5.0
 _MOST_LOOKED_AT = 100
@@ -34,10 +35,27 @@ def wait_aloud(client: Client, starts: list[StartView], until: Collection[State]
                     print(printable(f"waiting: {id}: {reason.message}"), file=sys.stderr)
 
 
-def require_exited(stopped: list[StartView]) -> None:
-    if lost := [start for start in stopped if start.state is State.LOST]:
+def require_exited(client: Client, stopped: list[StartView], **named: str | None) -> None:
+    """`named` is the version or the deployment that was stopped, whose servers may have been lost earlier."""
+    ids = [start.id for start in stopped if start.state is State.LOST]
+    lost = {start.id: start for start in client.lookup(ids) if start.may_still_run is not False}
+    for field, name in named.items():
+        if name is not None:
+            lost |= {start.id: start for start in _lost_of(client, field, name) if start.may_still_run}
+    if first := next(iter(lost.values()), None):
         raise WeightlineError(
             Code.MACHINE_SILENT,
-            f"{len(lost)} of {len(stopped)} servers may still run, such as {lost[0].id} on "
-            f"{lost[0].machine}; each is stopped if its machine is heard from again",
+            f"{len(lost)} lost server{'s' * (len(lost) > 1)} may still run, such as {first.id} on "
+            f"{first.machine}; each is stopped if its machine is heard from again",
         )
+
+
+def _lost_of(client: Client, field: str, name: str) -> Iterator[StartView]:
+    """`Client.starts` would point out that a deleted deployment is unknown."""
+    query: dict[str, str | None] = {field: name, "state": State.LOST}
+    while True:
+        page = client.call("GET", f"/v1/starts?{urlencode(query)}", Page[StartView])
+        yield from (start for start in page.items if getattr(start, field) == name)
+        if page.next is None:
+            return
+        query["cursor"] = page.next

@@ -1,5 +1,6 @@
 """Keeps a set of starts up to date from one event stream."""
 
+import math
 import random
 import threading
 import time
@@ -23,6 +24,8 @@ OnChange = Callable[[StartView], None]
 SETTLED = frozenset(State) - {State.QUEUED, State.PLACED}
 RETRY_S = 0.4
 REFUSED_RETRY_S = 2.0
+SAME_WAIT_S = 30.0
+"""A wait that follows one that timed out this soon goes on with it, since a try can outlast a short one."""
 
 _MENDABLE = (Code.UNAUTHORIZED, Code.BAD_CONFIG)
 """These end once the client's files have the new token or authority."""
@@ -75,6 +78,8 @@ class Tracker:
         """When it began, when the last try began, and how that failed."""
         self._refusal: tuple[float, WeightlineError] | None = None
         """When a try last failed for a token or an authority, and how."""
+        self._timed_out = -math.inf, -math.inf
+        """When the latest run of waits that timed out began, and when the last of them ended."""
         self._closed = threading.Event()
         self._stream: EventStream | None = None
         self._to_check: SimpleQueue[list[str] | None] = SimpleQueue()
@@ -153,20 +158,23 @@ class Tracker:
 
     def _wait(self, ids: list[str], goal: set[State], timeout_s: float | None) -> list[StartView]:
         pending, began = list(ids), time.monotonic()
+        waiting_since = self._timed_out[0] if began - self._timed_out[1] < SAME_WAIT_S else began
+        self._timed_out = -math.inf, -math.inf
 
         def reached() -> bool:
             while pending and self._followed[pending[-1]].state in goal:
                 pending.pop()
             if pending:
-                self._raise_if_hopeless(pending[-1], began)
+                self._raise_if_hopeless(pending[-1], began, waiting_since)
             return not pending
 
         if not self._changed.wait_for(reached, timeout_s):
+            self._timed_out = waiting_since, time.monotonic()
             start = self._followed[pending[-1]]
             raise TimeoutError(f"{start.id} is still {start.state} after {timeout_s:g} s")
         return [self._followed[start_id] for start_id in ids]
 
-    def _raise_if_hopeless(self, start_id: str, wait_began: float) -> None:
+    def _raise_if_hopeless(self, start_id: str, wait_began: float, waiting_since: float) -> None:
         if self._failure:
             raise self._failure
         if self._refusal and self._refusal[0] >= wait_began:
@@ -176,7 +184,7 @@ class Tracker:
         if outage := self._outage:
             began, tried_at, error = outage
             # A try from before this wait may have failed in an outage that has ended since.
-            if tried_at >= wait_began and time.monotonic() - began >= PATIENCE_S:
+            if tried_at >= waiting_since and time.monotonic() - began >= PATIENCE_S:
                 raise error
 
     def _accept(self, start: StartView) -> None:

@@ -196,3 +196,56 @@ async def test_what_no_tokenizer_brings_shows_that_weights_were_to_follow(tmp_pa
     with pytest.raises(Incomplete, match="there are no weights"):
         await check(tmp_path, {name: b"{}"})
     await check(tmp_path, {}, include="*.json")
+
+
+@pytest.mark.parametrize(
+    "name", ["tokenizer.model", "vocab.txt", "merges.txt", "chat_template.jinja", "q.tiktoken", "config.json"]
+)
+@pytest.mark.parametrize(
+    "content", [b"<!DOCTYPE html>\n<html></html>", b'{"message":"Forbidden"}', b"no healthy upstream\n"]
+)
+async def test_a_tokenizer_in_any_format_must_have_arrived(tmp_path, name, content):
+    sound = {"vocab.txt": b"<unk>\nerror\nnot found\n", "chat_template.jinja": b"{{ raise('invalid role') }}"}
+    await check(tmp_path, MODEL | sound | {"merges.txt": b""})
+    with pytest.raises(Incomplete, match=name):
+        await check(tmp_path, {name: content})
+
+
+def weights(**sizes: int) -> bytes:
+    header, at = {}, 0
+    for name, size in sizes.items():
+        header[f"{name}.weight"] = {"dtype": "U8", "shape": [size], "data_offsets": [at, at := at + size]}
+    return len(text(header)).to_bytes(8, "little") + text(header) + noise(at)
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+async def test_weights_that_were_not_gathered_show_in_shards_and_beside_whole_norms(tmp_path, is_sharded):
+    def model(size: int) -> dict[str, bytes]:
+        first = weights(norm=64, pruned=0, up=size, down=size)
+        if not is_sharded:
+            return {"model.safetensors": first}
+        index = text({"weight_map": {"up.weight": "1.safetensors", "head.weight": "2.safetensors"}})
+        return {
+            "m.safetensors.index.json": index,
+            "1.safetensors": first,
+            "2.safetensors": weights(head=size),
+        }
+
+    await check(tmp_path, SETTINGS | model(1000))
+    with pytest.raises(Incomplete, match="holds no values"):
+        await check(tmp_path, model(0))
+
+
+@pytest.mark.parametrize("top", ["", "."])
+@pytest.mark.parametrize("form", ["model.safetensors", "onnx/model.bin"])
+async def test_an_embedders_top_module_needs_weights_of_its_own(tmp_path, top, form):
+    kinds = {top: "Transformer", "2_Dense": "Dense"}
+    modules = [{"path": path, "type": f"sentence_transformers.models.{kind}"} for path, kind in kinds.items()]
+    files = {
+        "modules.json": text(modules),
+        "2_Dense/model.safetensors": WHOLE,
+        "sentencepiece.bpe.model": b"x",
+    }
+    with pytest.raises(Incomplete, match=r"needs 'model\.safetensors'"):
+        await check(tmp_path, SETTINGS | files)
+    await check(tmp_path, {form: WHOLE})

@@ -84,6 +84,23 @@ def test_waits_give_their_reason_and_a_lost_server_does_not_count_as_stopped(up)
     assert cli.returncode == 1
 
 
+def test_a_stop_fails_for_a_server_that_was_lost_earlier_until_that_has_gone(up):
+    cluster = up(machines=1, controllers=1)
+    publish(cluster, "m:1", warm=0), publish(cluster, "m:2", warm=0)
+    client = cluster.client()
+    (start,) = client.wait(client.start("m:1"))
+    client.wait_for_deployment(client.scale("chat", "m:2", 1, drain_s=0))
+    cluster.fault("cut", "m0")
+    eventually(lambda: weightline("declare-dead", "m0", cluster=cluster).returncode == 0)
+    by_id, by_version = ("stop", start.id, "--wait"), ("stop", "--version", "m:1", "--wait")
+    for words in by_version, by_id, ("scale", "chat", "--delete", "--wait"):
+        result = weightline(*words, cluster=cluster)
+        assert result.returncode == 1 and "may still run" in result.stderr
+    cluster.fault("heal", "m0")
+    eventually(lambda: client.get_machine("m0").state == "ready")
+    assert [weightline(*words, cluster=cluster).returncode for words in (by_id, by_version)] == [0, 0]
+
+
 async def test_the_sites_that_a_list_lacks_stay_known_to_its_thread(cluster, monkeypatch):
     client = cluster.client()
     replies = iter((b'{"items": [], "unanswered": ["ohio"]}', b'{"items": []}'))

@@ -138,3 +138,26 @@ def test_it_works_again_once_a_refused_token_or_authority_is_mended(monkeypatch,
         eventually(lambda: streams)
         streams[0].script.put(view(State.RUNNING))
         assert tracker.wait([view(State.QUEUED)], timeout_s=PATIENCE_S) == [view(State.RUNNING)]
+
+
+def test_a_loop_of_short_waits_learns_of_a_long_outage(monkeypatch):
+    monkeypatch.setattr(tracker_module, "PATIENCE_S", 0)
+    outcomes, trying = SimpleQueue(), SimpleQueue()
+
+    def connect() -> Stream:
+        trying.put(True)
+        if outcomes.get() == "fails":
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, "away")
+        return Stream()
+
+    with Tracker(connect, lambda ids: [view(State.QUEUED) for _ in ids], None) as tracker:
+        trying.get(timeout=PATIENCE_S)
+        with pytest.raises(TimeoutError):
+            tracker.wait([view(State.QUEUED)], timeout_s=0)
+        # The second try begins and fails between two waits.
+        for _ in range(2):
+            outcomes.put("fails")
+            trying.get(timeout=PATIENCE_S)
+        with pytest.raises(WeightlineError, match="away"):
+            tracker.wait([view(State.QUEUED)], timeout_s=0)
+        outcomes.put("connects")

@@ -204,7 +204,7 @@ class VersionCalls(Caller):
 
     def verify(self, machines: Iterable[str] = (), *, version: str | None = None) -> list[views.Verified]:
         """Has machines re-read their copies and repair what is damaged, and checks the origin's."""
-        body = views.VerifyBody(tuple(machines), version)
+        body = views.VerifyBody(names_in(machines), version)
         reply = self._long_call("/v1/verifications", Page[views.Verified], body)
         if reply.notice:
             log.warning("%s", reply.notice)

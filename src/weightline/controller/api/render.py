@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from msgspec import msgpack
+from msgspec import UNSET, msgpack
 from msgspec.structs import replace
 
 from weightline.controller.api.attached import Attached
@@ -22,7 +22,7 @@ from weightline.records.names import part_of, version_of
 from weightline.records.parts import part_names
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase, Presence
-from weightline.records.starts import ENDED_STATES, Start, StartSpec, State
+from weightline.records.starts import ENDED_STATES, Start, StartSpec, State, member_id
 from weightline.records.teams import team_of
 from weightline.records.versions import Version
 from weightline.records.views import MachineState
@@ -102,7 +102,19 @@ class Renderer:
             next_version=start.next_version if start.reload else None,
             reloaded_at=start.reloaded.at if start.reloaded else None,
             team=(team_of(start, self._state.teams) if self._state.teams else start.spec.team) or None,
+            may_still_run=self._may_still_run(start)
+            if start.state is State.LOST and start.machines
+            else UNSET,
         )
+
+    def _may_still_run(self, lost: Start) -> bool:
+        """Also if it was adopted, and so runs under another id."""
+        for rank, name in enumerate(lost.machines):
+            server = member_id(lost.server_id, rank) if lost.group else lost.server_id
+            machine, live = self._state.machines.get(name), self._state.starts_on.get(name, {}).values()
+            if (machine and server in machine.lost) or any(each.launched_as == server for each in live):
+                return True
+        return False
 
     def _remote_start(self, start: Start) -> views.StartView:
         """What this site has on record holds, whatever the other has said."""
@@ -117,6 +129,7 @@ class Renderer:
             site=start.site,
             deployment=None,
             owner=None,
+            may_still_run=UNSET,
             team=team_of(start, self._state.teams) or None,
             **({"endpoint": None, "progress": None, "ended_at": start.ended_at} if start.ended_at else {}),
         )

@@ -6,7 +6,7 @@ They read a few blocks of a file, wherever it is, and never run anything that it
 import re
 
 from weightline.publish.formats import archives, distributed, gguf, onnx, safetensors
-from weightline.publish.formats.base import SHORT_TEXT, BrokenFile, Contents, Reader
+from weightline.publish.formats.base import FAILURE, SHORT_TEXT, BrokenFile, Contents, Reader
 
 __all__ = [
     "WEIGHTS",
@@ -32,7 +32,8 @@ _UNREAD_FORMATS = re.compile(
 )
 _TRAINERS_STATE = re.compile(r"(^|/)(training_args|optimizer|scheduler|scaler|rng_state)[^/]*$")
 _DESCRIPTION = re.compile(
-    r"\.(json|ya?ml|md|txt|py|jinja|png|jpe?g|pdf)$|(^|/)(LICENSE|NOTICE|\.git\w+|(tokenizer|spiece)\.model)$"
+    r"\.(json|ya?ml|md|txt|py|jinja|png|jpe?g|pdf)$|(^|/)(LICENSE|NOTICE|\.git\w+)$"
+    r"|(^|/)(tokenizer|spiece|sentencepiece\.bpe)\.model$|\.tiktoken$"
 )
 _MAGICS = (gguf.MAGIC, archives.ZIP_MAGIC, *archives.TORCH_MAGICS, archives.HDF5_MAGIC)
 _LENGTH_BYTES = 8
@@ -41,11 +42,7 @@ _ARCHIVE = re.compile(rb"\x1f\x8b\x08(?!\0{5}\{)|.{257}ustar(\x0000|  \0)", re.D
 _TORCH_ZIP = re.compile(rb".{4}[\0\x14]\0.{24}[\w.-]+/data\.pkl", re.DOTALL)
 """The first member of PyTorch's archives, after whatever stands for the magic."""
 _TEXT = re.compile(rb"[^\0-\x08\x0e-\x1f]+")
-_ANSWER = re.compile(
-    rb"\A\W*(\{\s*\x22|<\??\w)|\b([45]\d\d|error|forbidden|unauthori[sz]ed|denied|upstream|gateway|unavailable|expired"
-    rb"|time(d )?out|too many|limit|invalid|failed|not (found|allowed)|redirect\w*|moved|try again)\b",
-    re.IGNORECASE,
-)
+_ANSWER = re.compile(rb"\A\W*(\{\s*\x22|<\??\w)|" + FAILURE.pattern, re.IGNORECASE)
 """Any other text may be a stand-in for weights, as in a trial, unless it lies among a real model's files."""
 
 

@@ -16,7 +16,14 @@ ERROR_PAGE = re.compile(
     re.IGNORECASE,
 )
 """What a failed download leaves under the file's name."""
+FAILURE = re.compile(
+    rb"\b([45]\d\d|error|forbidden|unauthori[sz]ed|denied|upstream|gateway|unavailable|expired"
+    rb"|time(d )?out|too many|limit|invalid|failed|not (found|allowed)|redirect\w*|moved|try again)\b",
+    re.IGNORECASE,
+)
+"""Words of a server's refusal."""
 SHORT_TEXT = "is a short text, such as a server's error, and not weights"
+NO_VALUES = "holds no values, as when sharded weights were saved without being gathered"
 
 Consumer = Callable[[Buffer], bool]
 """Takes a block, and says whether it wants more."""
@@ -50,7 +57,7 @@ class Contents(Data):
     is_text: bool = False
     """True if it is a short text, under a name that calls for a header."""
     has_values: bool = True
-    """False if its header shows that it has no tensors, or only empty ones."""
+    """False if its header shows that it has no values, or that most of its weights are empty."""
 
 
 class Reader(io.RawIOBase):

@@ -71,4 +71,6 @@ def read(file: Reader) -> Contents:
     file.check_reaches(end := file.tell() + size)
     if file.size > end:
         raise BrokenFile(f"is too long: it has {file.size} bytes, and its header says {end}")
-    return Contents(tensors=frozenset(header), has_values=size > 0)
+    # A save that is not gathered keeps small tensors whole, and a sound model may have a few empty ones.
+    weights = [math.prod(each.shape) for name, each in header.items() if name.endswith("weight")]
+    return Contents(tensors=frozenset(header), has_values=size > 0 and 2 * weights.count(0) <= len(weights))

@@ -52,7 +52,8 @@ _CHECKPOINT = re.compile(r"(^|/)(checkpoint|ckpt|(global_)?step|epoch|iter)[-_=]
 
 
 def states_a_layout(path: str) -> bool:
-    return posixpath.basename(path) in STATEMENTS or indexes.is_index(path)
+    is_named = posixpath.basename(path) in STATEMENTS or pretrained.VOCABULARY.search(path)
+    return bool(is_named) or indexes.is_index(path)
 
 
 def read_layouts(listing: Listing) -> list[Verdict]:

@@ -1,5 +1,6 @@
 """Layouts in which a small file calls for others: sentence-transformers, MLC, OpenVINO and TensorFlow."""
 
+import posixpath
 import re
 from collections.abc import Iterator
 
@@ -39,7 +40,9 @@ def read_modules(listing: Listing) -> Iterator[Verdict]:
         own = [each for each in modules or () if each.type.startswith("sentence_transformers.")]
         # That one has no settings, and an empty folder does not survive a download.
         folders = [
-            beside(path, each.path) for each in own if each.path and not each.type.endswith("Normalize")
+            beside(path, each.path)
+            for each in own
+            if each.path.strip("./") and not each.type.endswith("Normalize")
         ]
         absent = [
             folder
@@ -48,8 +51,13 @@ def read_modules(listing: Listing) -> Iterator[Verdict]:
             and listing.selection.would_take(f"{folder}/config.json")
         ]
         findings = [listing.lack(path, "names the module", folder) for folder in absent]
-        for folder in (beside(path, m.path) for m in own if m.path and m.type.endswith(_WITH_WEIGHTS)):
-            files, weights = listing.under(folder), f"{folder}/model.safetensors"
+        for module in (each for each in own if each.type.endswith(_WITH_WEIGHTS)):
+            weights = beside(path, posixpath.join(module.path, "model.safetensors"))
+            # The first module often has the top folder, in which the others lie.
+            others = tuple(f"{each}/" for each in folders if not weights.startswith(f"{each}/"))
+            files = [
+                file for file in listing.under(posixpath.dirname(weights)) if not file.startswith(others)
+            ]
             is_needed = listing.selection.would_take(weights) or any(map(is_weights, listing.sizes))
             if files and all(map(is_description, files)) and is_needed:
                 findings.append(listing.lack(path, "names a module that needs", weights))

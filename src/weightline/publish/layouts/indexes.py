@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from weightline.publish.formats import WEIGHTS
+from weightline.publish.formats.base import NO_VALUES
 from weightline.publish.layouts.base import IF_LEFT_OVER, Finding, Listing, Verdict, beside
 from weightline.publish.sources.base import bad_file
 from weightline.records.names import shown
@@ -44,6 +45,8 @@ def read(listing: Listing) -> Iterator[Verdict]:
             if held is not None and (lost := named - held):
                 problem = f"puts {shown(min(lost))} in {shown(shard)}, which has no such tensor"
                 findings.append(Finding(path, problem, shard))
+        hollow = [s for s in sorted(shards) if s in listing.headers and not listing.headers[s].has_values]
+        findings += (Finding(shard, NO_VALUES) for shard in hollow if 2 * len(hollow) > len(shards))
         size = index.metadata.get("total_size") if isinstance(index.metadata, dict) else None
         if shards:
             yield of_shards("shard index", path, shards, listing, findings, size if type(size) is int else 0)

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from weightline.publish.formats import is_description, is_weights
-from weightline.publish.formats.base import ERROR_PAGE, SHORT_TEXT
+from weightline.publish.formats.base import ERROR_PAGE, FAILURE, NO_VALUES, SHORT_TEXT
 from weightline.publish.layouts.base import Finding, Listing, Verdict, beside
 from weightline.records.names import shown
 
@@ -32,10 +32,17 @@ SETTINGS = (
     *("hf_quant_config.json", "modules.json", "sentence_bert_config.json", "mlc-chat-config.json"),
     *("config_sentence_transformers.json", "ndarray-cache.json", "tensor-cache.json"),
 )
+VOCABULARY = re.compile(
+    r"(^|/)((tokenizer|spiece|sentencepiece\.bpe)\.model|vocab\.txt|[^/]+\.tiktoken"
+    r"|(?P<may_be_empty>merges\.txt|chat_template\.jinja))$"
+)
+"""A tokenizer's files that are not JSON."""
 _KEY = re.compile(rb'"(architectures|world_size|peft_type|_class_name)"\s*:')
 """One of these libraries'. Other programs' settings may have comments."""
 _NO_CONTENT = re.compile(rb"[\s\0]*\Z")
-_ERROR_IN_JSON = re.compile(rb'\s*\{\s*"errors?"\s*:\s*["\[{]')
+_ERROR_IN_JSON = re.compile(rb'\s*\{\s*("errors?"\s*:\s*["\[{]|"(message|detail)"\s*:\s*"[^"]*"\s*\}\s*\Z)')
+_ONE_LINE = re.compile(rb"\s*[A-Za-z\d][^{}\n\0]{0,300}\s*\Z")
+_SERVERS_ERROR = "holds a server's error, not settings"
 
 
 class _Model(msgspec.Struct):
@@ -51,6 +58,11 @@ def read_damaged_settings(listing: Listing) -> Iterator[Verdict]:
     has_model = any(header.is_checked for header in listing.headers.values())
     has_weights = any(map(is_weights, listing.sizes))
     for path, text in listing.texts.items():
+        if has_model and (found := VOCABULARY.search(path)):
+            if _is_an_error(text) or _ERROR_IN_JSON.match(text):
+                yield Verdict("settings", path, findings=(Finding(path, _SERVERS_ERROR),))
+            elif _NO_CONTENT.match(text) and not found["may_be_empty"]:
+                yield Verdict("settings", path, findings=(Finding(path, "is empty"),))
         if posixpath.basename(path) not in SETTINGS:
             continue
         try:
@@ -59,15 +71,19 @@ def read_damaged_settings(listing: Listing) -> Iterator[Verdict]:
         except (msgspec.DecodeError, RecursionError) as error:
             is_cut = text.lstrip().startswith((b"{", b"[")) and "truncated" in str(error)
             is_invalid = _KEY.search(text) and listing.parse(path, dict[str, Any]) is None
-            is_lost = _NO_CONTENT.match(text) or ERROR_PAGE.match(text)
+            is_lost = _NO_CONTENT.match(text) or _is_an_error(text)
             if not (is_invalid or (has_weights and is_cut) or (has_model and is_lost)):
                 continue
             problem = "is cut short, or is not valid JSON"
         else:
             if not (has_model and _ERROR_IN_JSON.match(text)):
                 continue
-            problem = "holds a server's error, not settings"
+            problem = _SERVERS_ERROR
         yield Verdict("settings", path, findings=(Finding(path, problem),))
+
+
+def _is_an_error(text: bytes) -> bool:
+    return bool(ERROR_PAGE.match(text) or (_ONE_LINE.match(text) and FAILURE.search(text)))
 
 
 def read_texts(listing: Listing) -> Iterator[Verdict]:
@@ -113,9 +129,8 @@ def read_adapters(listing: Listing) -> Iterator[Verdict]:
 
 
 def _of_weights(layout: str, listing: Listing, path: str, weights: list[str]) -> Verdict:
-    problem = "holds no values, as when sharded weights were saved without being gathered"
     hollow = (file for file in weights if file in listing.headers and not listing.headers[file].has_values)
-    return Verdict(layout, path, (path, *weights), tuple(Finding(file, problem) for file in hollow))
+    return Verdict(layout, path, (path, *weights), tuple(Finding(file, NO_VALUES) for file in hollow))
 
 
 def _is_lora(listing: Listing, path: str) -> bool:

@@ -26,6 +26,8 @@ def open_source(text: str, selection: Selection, origin: OriginAccess, saved: Se
     except ValueError as error:
         raise WeightlineError(Code.BAD_SOURCE, f"the source is not a valid URL: {error}") from None
     if scheme == "file":
+        if urlsplit(text).netloc not in ("", "localhost"):
+            raise WeightlineError(Code.BAD_SOURCE, "a file URL takes three slashes and a whole path")
         return Folder(unquote(urlsplit(text).path), selection)
     if scheme in BUCKET_SCHEMES:
         from weightline.publish.sources.objects import Objects

@@ -137,5 +137,7 @@ def parse(url: str) -> tuple[str, str, str]:
         parts = location.split("/")
         return "/".join(parts[:2]), "main", "/".join(parts[2:])
     parts = pinned.split("/")
+    if not parts[0]:
+        raise bad_file(url, "has no revision after the @; leave the @ out for main")
     length = 3 if parts[0] == "refs" else 1
-    return location, unquote("/".join(parts[:length])) or "main", "/".join(parts[length:])
+    return location, unquote("/".join(parts[:length])), "/".join(parts[length:])
