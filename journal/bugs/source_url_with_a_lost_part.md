@@ -6,9 +6,8 @@
 
 **Cause.** An empty revision had a default, and a file URL's host was ignored.
 
-**Fix.** Both are refused. The same reading found that a drain advised `weightline stop` for a Pod's start, and that `Client.verify` took
-one name for its letters. Both are mended.
+**Fix.** Both are refused.
 
-**Test.** `tests/unit/publish/test_source_urls.py`, and `tests/unit/cli/test_drain_names_pins.py`.
+**Test.** `tests/unit/publish/test_source_urls.py`.
 
 **Cost.** None.

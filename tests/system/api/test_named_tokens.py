@@ -54,6 +54,7 @@ def test_a_publisher_saves_its_teams_versions_and_can_do_nothing_more(lab, tmp_p
         claims = (f"/{STAND_IN_BUCKET}/{layout.version_key(name)}" for name in ("ml/m:1", "search/m:1"))
         assert [reads("GET", claim).status for claim in claims] == [200, 404]
         assert refusal_of(trainer.publish, "m:1", model).cause == "not_its_own"
+        assert refusal_of(lambda: trainer.publish("m:1", model, dry_run=True)).cause == "not_its_own"
         logged = [(c.action, c.target) for c in admin.changes(principal="trainer")]
         assert logged == [("publish", "ml/m:1"), ("publish", "ml/same:1"), ("publish", "ml/m:2")]
     http = Http(lab, token=make(lab, "any-trainer", "--role", "publish"))

@@ -15,6 +15,7 @@ from weightline.controller.api.refusals import using_up
 from weightline.controller.api.routes import Route
 from weightline.controller.api.starts import known_starts
 from weightline.controller.api.viewer import Viewer
+from weightline.records.headers import TERMS_HEADER
 from weightline.records.names import check_deployment, shown
 from weightline.records.reasons import Code, WeightlineError
 
@@ -80,7 +81,9 @@ def _to_own(route: Route, parts: list[dict[str, Any]]) -> Iterator[str]:
     in_path = parts[0]
     if route.path.startswith(_OWNED_PATHS) and not _gives_up_a_key(route, in_path["name"]):
         yield in_path["name"]
-    if "version" in in_path and route.method != "GET":
+    # A publisher's first read states the terms of the version that it is about to upload.
+    is_to_publish = "request" in in_path and TERMS_HEADER in in_path["request"].headers
+    if "version" in in_path and (route.method != "GET" or is_to_publish):
         yield in_path["version"]
     yield from filter(None, (part.get("deployment") for part in parts))
 
