@@ -10,4 +10,4 @@
 
 **What failed.** The first version told by a binding's serial whether it came before a crash. The spared replica's binding is old but loads late, so it cleared the adapter, and the fourth and fifth of six crashes took every replica. A binding now records the watch under which its hook was ordered. The second passed its unit tests, and lost 17 servers on a real cluster. An agent reports a server as down before it reports its end, and in between the attachment had moved on, so the end counted against nothing. A failing replica now keeps its bindings.
 
-**What remains.** An adapter that is on every replica can end them all twice before one is spared, and again once its watch has run out. The watch lasts 15 minutes, and four times as long after each crash, up to a day. A deployment of one has no replica to spare.
+**What remains.** An adapter that is on every replica can end them all once before one is spared, and again once its watch has run out. Crashes of several servers that leave no replica count as two; at first they counted as one, which allowed a second outage. Nothing can prevent the first, short of never giving an adapter to every replica. Sparing for good was not built, since a fault of the hosts would then cost every sound adapter a replica until an operator came. The watch lasts 15 minutes, and four times as long after each crash, up to a day. A deployment of one has no replica to spare.

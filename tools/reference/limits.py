@@ -31,7 +31,12 @@ _LIMITS: dict[str, list[_Limit]] = {
         ("Machines in one replica", MAX_MEMBERS),
         ("Members of groups in one request", sizes.MAX_MEMBERS_A_REQUEST),
         ("`params`, `labels` and `with` together", size(limits.MAX_SPEC_BYTES)),
-        ("Queued starts", limits.MAX_QUEUED_STARTS),
+        (
+            "Queued starts",
+            limits.MAX_QUEUED_STARTS,
+            f"A team gets at most {limits.MAX_QUEUED_A_MACHINE:,} for each machine, or one request. "
+            "The deployments of no team count as one team. A lost replica is always replaced.",
+        ),
         (
             "The records of one machine's live starts",
             size(limits.MAX_MACHINE_START_BYTES),
@@ -64,8 +69,9 @@ _LIMITS: dict[str, list[_Limit]] = {
         (
             "Ended starts",
             f"{history.KEEP_ENDED_S / history.DAY_S:g} days and {size(int(_QUOTA * history.ENDED_SHARE))}",
-            "The oldest are deleted, and their keys get `starts_expired`. Of those that are over a day old, "
-            f"only the newest {history.KEEP_NEWEST_ENDED:,} stay. Refused starts are counted apart.",
+            f"Of those that are over a day old, only the newest {history.KEEP_NEWEST_ENDED:,} stay. Younger "
+            "ones go only from the team that has the most, and their keys get `starts_expired`. Refused "
+            "starts are counted apart.",
         ),
         ("Keys of requests for starts, in a day", history.MAX_START_KEYS),
         (
@@ -106,6 +112,10 @@ _LIMITS: dict[str, list[_Limit]] = {
 def blocks() -> Iterator[str]:
     yield "# Limits"
     yield "A request that would pass one of these is refused with a reason, unless the table says otherwise."
+    yield (
+        "Teams share the limits on queued starts, a machine's starts, attachments and keys. A team may take "
+        "more only while it has less than is free, so it never gets over half."
+    )
     for heading, its_limits in _LIMITS.items():
         yield f"## {heading}"
         yield table(("What", "At most", "Beyond that"), (_row(*limit) for limit in its_limits))

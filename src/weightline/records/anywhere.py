@@ -129,3 +129,5 @@ class Dealings(Data, tag="dealings"):
     """Seals the splits that a guest is given, since its word for one is not enough."""
     unstopped: dict[str, bool] = {}
     """Lost starts whose servers may run on there, and whose stops it is owed. False takes one off."""
+    lost: dict[str, tuple[str, str]] = {}
+    """The version and the team of each other such start, by which a stop may come to name it."""

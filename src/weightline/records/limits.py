@@ -8,6 +8,8 @@ MAX_FILES = 20_000
 MAX_FILES_IN_PARTS = 100_000
 """Of one version. A file counts for each rank that needs it."""
 MAX_QUEUED_STARTS = 100_000
+MAX_QUEUED_A_MACHINE = 2_000
+"""Of one team, on average. Orders are sent whole, so a longer queue would slow every other start there."""
 MAX_MACHINE_START_BYTES = 24 * 1024 * 1024
 """Of one machine's live starts, which its orders and its reports each carry whole."""
 MAX_SERVER_ATTACHMENTS = 1_000

@@ -144,25 +144,40 @@ def team_of_pod(spec: StartSpec, teams: Container[str]) -> str:
     return owners[0] if len(owners) == 1 else ""
 
 
-def claimant_of(start: Start) -> str:
+def claimant(spec: StartSpec, deployment: str | None) -> str:
     """A replica is its deployment's team's. Any other start is that of its token, or else of its version."""
+    prefix, slash, _ = (deployment or spec.version).partition("/")
+    return spec.team or (prefix if slash else "")
+
+
+def claimant_of(start: Start) -> str:
     if start.owner and not start.spec.team:
         prefixes = {version.partition("/")[0] for version in start.spec.versions if "/" in version}
         return prefixes.pop() if len(prefixes) == 1 else ""
-    prefix, slash, _ = (start.deployment or start.spec.version).partition("/")
-    return start.spec.team or (prefix if slash else "")
+    return claimant(start.spec, start.deployment)
 
 
 def team_of(start: Start, teams: Container[str]) -> str:
     """Its claimant, if there is such a team. A Pod's follows from its versions."""
     if start.owner:
         return team_of_pod(start.spec, teams)
-    return start.spec.team or (claimant if (claimant := claimant_of(start)) in teams else "")
+    return start.spec.team or (name if (name := claimant_of(start)) in teams else "")
 
 
 def team_asking(spec: StartSpec, teams: Container[str]) -> str:
     """The team that a start of no deployment will have."""
     return spec.team or owner_of(spec.version, teams)
+
+
+def own_key(key: str, team: str) -> str:
+    """A key's time stands at its beginning, and no team's name has a tab."""
+    return f"{key}\t{team}" if team else key
+
+
+def team_of_key(key: str, teams: Container[str]) -> str:
+    """The keys of a call's steps go on after a slash."""
+    _, tab, rest = key.rpartition("\t")
+    return team if tab and (team := rest.partition("/")[0]) in teams else ""
 
 
 class TeamBody(Body):

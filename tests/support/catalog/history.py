@@ -21,7 +21,7 @@ class Store:
 
     async def new_term(self, uptime_s: float) -> History:
         self.monotonic_s = uptime_s
-        history = History(self, lambda: self.monotonic_s, QUOTA_BYTES)
+        history = History(self, lambda: self.monotonic_s, QUOTA_BYTES, {"a", "b"})
         await history.open()
         return history
 

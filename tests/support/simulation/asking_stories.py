@@ -154,6 +154,19 @@ async def a_lost_start_is_stopped_once_its_site_has_joined_again(world: SharedNa
 
 
 @story
+async def a_stop_by_version_reaches_its_lost_starts_too(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    await _save(world, a, "m:2")
+    stopped, spared = await _ask(a, 1, "b") + await _ask(a, 1, "b", version="m:2")
+    await asyncio.sleep(10)
+    await world.fleet.remove("b", by="a")
+    await a.call(lambda api: stops.stop_starts(api, StopBody(version="m:1"), None))
+    await world.fleet.join(b, await world.fleet.invite("a", "b"))
+    assert await _states(b, [stopped, spared]) == ["stopped", "running"]
+    assert list(a.state.dealings["b"].lost) == [spared] and not a.state.dealings["b"].unstopped
+
+
+@story
 async def a_site_that_is_restored_from_before_a_guests_join_recalls_its_keys(world: SharedNames) -> None:
     (a,) = await _sites(world, "a")
     backup = await a.back_up()

@@ -2,8 +2,9 @@
 
 from tests.support.catalog.history import Store
 from weightline.controller.leader import history as module
-from weightline.controller.leader.history import DAY_S
+from weightline.controller.leader.series import DAY_S
 from weightline.records.starts import EndedStart, Request, Start, StartSpec, State, start_id
+from weightline.records.teams import own_key
 
 
 async def test_a_key_lasts_a_day_of_leadership_whatever_the_leaders_clocks_say():
@@ -44,11 +45,12 @@ async def test_room_for_keys_runs_out_and_returns_as_they_expire(monkeypatch):
     store = Store()
     history = await store.new_term(uptime_s=0)
     for key in "abcd":
-        assert history.has_room_for_keys
+        assert history.has_room_for_start("key")
         await store.commit(history, key, after_s=20)
-    assert not history.has_room_for_keys
+    assert not history.has_room_for_start("key")
     await store.commit(history, after_s=DAY_S - 50)
-    assert history.has_room_for_keys
+    await store.commit(history)
+    assert history.has_room_for_start("key")
 
 
 async def test_a_flood_of_refused_starts_pushes_out_no_other():
@@ -72,3 +74,48 @@ async def test_ended_starts_beyond_their_share_of_the_quota_go_oldest_first():
         names = (f"{batch}-{number}" for number in range(500))
         await store.write(history, [EndedStart(n, Start(n, spec, State.STOPPED, 0.0)) for n in names])
     assert [name in store.tables[EndedStart] for name in ("0-0", "2-499")] == [False, True]
+
+
+def ended(name: str, team: str) -> EndedStart:
+    spec = StartSpec("m:1", params={"k": "x" * 2_000}, team=team)
+    return EndedStart(name, Start(name, spec, State.STOPPED, 0.0))
+
+
+async def test_a_teams_flood_of_starts_pushes_out_only_its_own():
+    store = Store()
+    store.tables[EndedStart] = {}
+    history = await store.new_term(uptime_s=0)
+    await store.write(history, [ended("of none", ""), ended("of b", "b")])
+    for batch in range(20):
+        history = history if batch % 7 else await store.new_term(uptime_s=0)
+        await store.commit(history, after_s=2)
+        await store.write(history, [ended(f"{batch}-{number}", "a") for number in range(100)])
+    assert {"of none", "of b"} < store.tables[EndedStart].keys() and len(store.tables[EndedStart]) < 700
+    history = await store.new_term(uptime_s=0)
+    for _ in range(2):
+        await store.commit(history, after_s=8 * DAY_S)
+    assert not store.tables[EndedStart]
+
+
+async def test_what_is_over_a_day_old_goes_before_any_teams_newer_starts():
+    store = Store()
+    store.tables[EndedStart] = {}
+    history = await store.new_term(uptime_s=0)
+    for team, after_s in ("b", 2 * DAY_S), ("a", 2):
+        for batch in range(30):
+            await store.commit(history, after_s=2)
+            await store.write(history, [ended(f"{team}{batch}-{number}", team) for number in range(10)])
+        await store.commit(history, after_s=after_s)
+    assert "a0-0" in store.tables[EndedStart] and "b0-0" not in store.tables[EndedStart]
+
+
+async def test_a_team_takes_only_half_of_the_room_for_keys(monkeypatch):
+    monkeypatch.setattr(module, "MAX_START_KEYS", 10)
+    store = Store()
+    history = await store.new_term(uptime_s=0)
+    for number in range(7):
+        await store.commit(history, own_key(f"{number}", "a"), after_s=2)
+        await store.write(history, [Request(f"once/{own_key(str(number), 'a')}/1", "x" * 200_000, ())])
+    await store.commit(history, after_s=2)
+    for has_room in history.has_room_for_start, history.has_room_for_call:
+        assert [has_room(own_key("next", team)) for team in ("a", "b", "")] == [False, True, True]

@@ -4,7 +4,9 @@ import asyncio
 import errno
 import random
 import socket
+from collections.abc import Container
 from contextlib import suppress
+from itertools import chain, filterfalse
 from pathlib import Path
 from typing import NamedTuple
 
@@ -36,7 +38,7 @@ class Port:
         return cls(int(endpoint.rpartition(":")[2])) if endpoint else cls.choose()
 
     @classmethod
-    def choose(cls) -> "Port":
+    def choose(cls, shunned: Container[int] = ()) -> "Port":
         """Ports that the kernel gives to connections come last, since one may take it at any time.
 
         Of its range, the kernel uses every other port for that, and the rest only once those have run out.
@@ -47,7 +49,8 @@ class Port:
         safe = [number for number in PORTS if number in reserved or not low <= number <= high]
         safe = safe or [number for number in PORTS if (number - low) % 2]
         first = random.randrange(len(safe))
-        for number in (*safe[first:], *safe[:first], *PORTS):
+        order = (*safe[first:], *safe[:first], *PORTS)
+        for number in chain(filterfalse(shunned.__contains__, order), order):
             with suppress(OSError), socket.socket() as trial:
                 trial.bind(("", number))
                 return cls(number)

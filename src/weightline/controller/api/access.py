@@ -18,6 +18,7 @@ from weightline.controller.api.viewer import Viewer
 from weightline.records.headers import TERMS_HEADER
 from weightline.records.names import check_deployment, shown
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.teams import own_key
 
 OPEN = frozenset(
     {
@@ -52,9 +53,9 @@ async def confine(api: Api, route: Route, viewer: Viewer, arguments: dict[str, A
     if "viewer" in route.takes:
         arguments["viewer"] = viewer
     if arguments.get("key"):
-        arguments["key"] = _own_key(arguments["key"], viewer)
+        arguments["key"] = own_key(arguments["key"], viewer.team)
     if key := getattr(arguments.get("body"), "key", None):
-        arguments["body"] = replace(arguments["body"], key=_own_key(key, viewer))
+        arguments["body"] = replace(arguments["body"], key=own_key(key, viewer.team))
     parts = [arguments, *(asdict(arguments[part]) for part in ("query", "body") if part in arguments)]
     for name in _to_own(route, parts):
         if not viewer.owns(name):
@@ -70,11 +71,6 @@ async def confine(api: Api, route: Route, viewer: Viewer, arguments: dict[str, A
     if ids := [*filter(None, [arguments.get("id")]), *listed]:
         async with using_up(api, arguments.get("key")):
             await known_starts(api, ids, viewer)
-
-
-def _own_key(key: str, viewer: Viewer) -> str:
-    """A key's time stands at its beginning, and no team's name has a tab."""
-    return f"{key}\t{viewer.team}"
 
 
 def _to_own(route: Route, parts: list[dict[str, Any]]) -> Iterator[str]:

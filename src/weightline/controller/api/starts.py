@@ -23,6 +23,7 @@ from weightline.records.commands import CreateStarts
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, Start, State, member_id
+from weightline.records.teams import own_key
 from weightline.records.views import Page, StartView
 
 MAX_LOG_BYTES = 1024 * 1024
@@ -66,9 +67,8 @@ async def create_starts(
         await api.require_upgrade("`machines` and `same`")
     if body.priority or body.preemptible:
         await api.require_upgrade("`priority` and `preemptible`")
-    command = CreateStarts(
-        body.key or key or secrets.token_hex(16), spec_of(body, viewer.team), body.replicas
-    )
+    its_key = body.key or key or own_key(secrets.token_hex(16), viewer.team)
+    command = CreateStarts(its_key, spec_of(body, viewer.team), body.replicas)
     if body.anywhere and (body.regions or await api.anywhere.is_site()):
         return await page_of(api, await api.anywhere.start(command, body.regions, key, backlog))
     outcome = await api.core.submit(command, key, backlog)

@@ -130,7 +130,7 @@ class Term:
         self._generation = catalog.generation
         self._monotonic = asyncio.get_running_loop().time
         self.long_steps = LongSteps(self._monotonic)
-        self._history = History(catalog, self._monotonic, catalog.limits.quota_bytes)
+        self._history = History(catalog, self._monotonic, catalog.limits.quota_bytes, scheduler.state.teams)
         self._waiting: deque[_Waiting] = deque()
         self._unanswered: dict[str, _Waiting] = {}
         self._woken = asyncio.Event()
@@ -281,7 +281,7 @@ class Term:
             if submit.unless_used in keys and submit.unless_used not in used:
                 # The body's key is spent, but the header's may be meant to give up another call.
                 header = replace(submit, key=submit.unless_used)
-                brief = not self._history.has_room_for_calls
+                brief = not self._history.has_room_for_call(header.key)
                 if brief and not _may_be_brief(header, self._clock.now()):
                     return Outcome(refusal=_KEYS_FULL)
                 spent = earlier if earlier.body_digest == digest else Request("", "", ())
@@ -306,7 +306,7 @@ class Term:
                 used[earlier.name] = replace(earlier, body_digest=digest)
                 changes.append(used[earlier.name])
             return self._apply(replace(submit, change=None) if earlier.body_digest else submit, now)
-        brief = _needs_no_lasting_key(submit, now) or not self._history.has_room_for_calls
+        brief = _needs_no_lasting_key(submit, now) or not self._history.has_room_for_call(submit.key)
         if brief and not _may_be_brief(submit, now):
             return Outcome(refusal=_KEYS_FULL)
         call_keys = keys[keys.index(submit.key) :]
@@ -347,7 +347,8 @@ class Term:
         """Judges a save's key before the save claims its name, since a claim cannot be taken back."""
         late = refusal_for_time(key.removeprefix(ONCE_KEY_PREFIX), self._clock.now())
         if (earlier := used.get(key)) is None:
-            used[key] = Request(key, "", (), late, brief=not self._history.has_room_for_calls, saving=version)
+            brief = not self._history.has_room_for_call(key)
+            used[key] = Request(key, "", (), late, brief=brief, saving=version)
             changes.append(used[key])
             return late
         if earlier.saving != version:
@@ -372,8 +373,9 @@ class Term:
     def _refusal_for_room(self, command: Command, size: int) -> Reason | None:
         if refusal := refusal_for_size(command, size, self._scheduler.state.versions):
             return refusal
-        if isinstance(command, CreateStarts) and not self._history.has_room_for_keys:
-            return Reason(Code.OVERLOADED, f"the limit of {MAX_START_KEYS:,} start requests a day is reached")
+        if isinstance(command, CreateStarts) and not self._history.has_room_for_start(command.key):
+            message = f"the limit of {MAX_START_KEYS:,} start requests a day, or the team's share, is reached"
+            return Reason(Code.OVERLOADED, message)
         if (shortage := self._catalog.shortage) and self._is_new_work(command):
             return Reason(Code.OVERLOADED, shortage, "catalog_full")
         return None

@@ -259,8 +259,10 @@ class Planner:
             self._placer.spreading.review(host, self._state.starts_on.get(machine, {}).values())
             self._index.dirty_versions |= self._requests.in_force
 
-    def set_crowded(self, machine: str, crowded: bool) -> None:
-        self._fleet.crowded = assign(self._fleet.crowded, self._fleet.mask([machine]), crowded)
+    def set_crowded(self, machine: str, team: str, crowded: bool) -> None:
+        by_team = self._fleet.crowded
+        if machines := assign(by_team.pop(team, 0), self._fleet.mask([machine]), crowded):
+            by_team[team] = machines
 
     def set_slow(self, name: str, machines: Collection[str]) -> None:
         version = self._index.version(name)

@@ -42,10 +42,10 @@ from weightline.records.anywhere import (
 )
 from weightline.records.catalog import Deletion
 from weightline.records.levels import LEVEL
-from weightline.records.limits import MAX_QUEUED_STARTS
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.starts import ENDED_STATES, Start, StartSpec, State, start_id
+from weightline.records.teams import team_of
 from weightline.records.views import StartView
 
 MOST_SITES_TRIED = 4
@@ -152,9 +152,23 @@ class Anywhere:
             if not (own and (name == own.name or self._is_linked(own.name, name))):
                 gone = own.name if own and own.removed else name
                 reason = Reason(Code.MACHINE_DEAD, f"the site {gone} was removed", "site_removed")
+                self._remember_lost(name, [each.start for each in starts.values() if not each.declined])
                 for remote in list(starts.values()):
                     self._end(remote, State.LOST, reason)
         self._close(*self._state.splits)
+
+    def stop_lost(self, version: str, team: str) -> None:
+        """The sites of its lost starts are told if they join again."""
+        for dealings in list(self._state.dealings.values()):
+            meant = (id for id, its in dealings.lost.items() if its[0] == version and team in ("", its[1]))
+            if owed := dict.fromkeys(meant, True):
+                self._note_dealings(Dealings(dealings.name, unstopped=owed))
+
+    def _remember_lost(self, site: str, starts: list[Start]) -> None:
+        if starts:
+            owed = {each.name: True for each in starts if each.state is State.STOPPING}
+            lost = {each.name: (each.spec.version, team_of(each, self._state.teams)) for each in starts}
+            self._note_dealings(Dealings(site, unstopped=owed, lost=lost))
 
     def _is_linked(self, own: str, other: str) -> bool:
         sites = self._state.sites
@@ -168,7 +182,9 @@ class Anywhere:
         ours, theirs = max(old.recalled_in, new.recalled_in), max(old.their_generation, new.their_generation)
         owed = [id for id, is_owed in (old.unstopped | new.unstopped).items() if is_owed]
         unstopped = dict.fromkeys(owed[-MOST_UNSTOPPED:], True)
-        self._cache.write(Dealings(new.name, ours, theirs, old.secret or new.secret, unstopped))
+        unasked = [each for each in (old.lost | new.lost).items() if each[0] not in new.unstopped]
+        lost = dict(unasked[-MOST_UNSTOPPED:])
+        self._cache.write(Dealings(new.name, ours, theirs, old.secret or new.secret, unstopped, lost))
 
     # The site that was asked
 
@@ -181,9 +197,8 @@ class Anywhere:
             raise WeightlineError.of(_recalling(command.unrecalled))
         if found := self._found_under(command.key):
             return self._repeat(command, found)
-        if len(self._state.remote_starts) + command.replicas > MAX_QUEUED_STARTS:
-            message = f"the limit of {MAX_QUEUED_STARTS} live starts at other sites is reached"
-            raise WeightlineError(Code.OVERLOADED, message)
+        if refusal := self._starts.load.refusal_elsewhere(spec, command.replicas):
+            raise WeightlineError.of(refusal)
         ids = tuple(asked_id(self._starts.new(spec).name, command.site) for _ in range(command.replicas))
         plan = Split(ids[0], command.key, spec, command.regions, ids, cache.now, cache.generation)
         return self._assign(plan, ids, command.site, command.offers)

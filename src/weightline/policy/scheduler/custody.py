@@ -21,6 +21,7 @@ FIRST_REPORTS_S = 4.0
 """A new leader waits this long for machines to report, before it takes custodians to be away."""
 FRESH_READ_S = 10.0
 """A version that is lost or has few custodians has its copies marked for this long after one has read it."""
+CUSTODY = "the custody of"
 _NOTHING = CustodyReport()
 
 
@@ -47,6 +48,8 @@ class Custodies:
         self._in_line: dict[str, None] = {}
         """Sole copies that are to be read at the origin ahead of need. The first has its turn."""
         self._turn: str | None = None
+        self._searched = 0
+        """How many holders the present step has looked through."""
         self._led_from_s = self._cache.working_s
         self._has_decided = False
         """Until then every version is still to be looked at."""
@@ -110,9 +113,10 @@ class Custodies:
             del self._fresh_until[version]
             self._due[version] = None
         names = list(islice(self._due, VERSIONS_A_STEP))
-        searched = 0
+        self._searched = 0
         for name in names + list(islice(self._unseen, VERSIONS_A_STEP - len(names))):
-            if (searched := searched + self._decide(name)) > HOLDERS_A_STEP:
+            self._decide(name)
+            if self._searched > HOLDERS_A_STEP:
                 break
         # A read ahead of need must not slow a fetch that a start is waiting for.
         turn = next(iter(self._in_line)) if self._in_line and not self._planner.origin_is_awaited() else None
@@ -134,26 +138,33 @@ class Custodies:
         is_early = cache.working_s < self._led_from_s + FIRST_REPORTS_S and not self._liveness.settled
         return cache.format >= SITES_LEVEL and not is_early
 
-    def _decide(self, name: str) -> int:
-        """Returns how many holders it searched."""
-        cache = self._cache
+    def look_again(self, version: str) -> None:
+        self._due[version] = None
+
+    def _decide(self, name: str) -> None:
+        """A version that is set aside keeps its custodians, as it does while nobody leads."""
         self._due.pop(name, None)
         self._unseen.pop(name, None)
+        if not self._cache.defects.attend(CUSTODY, name, self._hand_over, name):
+            self._in_line.pop(name, None)
+
+    def _hand_over(self, name: str) -> None:
+        cache = self._cache
         old, new = cache.state.custody.get(name), None
-        waits_for_origin, searched = False, 0
+        waits_for_origin = False
         if version := cache.state.holdable(name):
             handover = Handover(cache, self._holders, version)
             if handover.was_just_read:
                 self._fresh_until[name] = cache.working_s + FRESH_READ_S
             new = handover.decide(name in self._fresh_until, has_turn=name == self._turn)
-            waits_for_origin, searched = handover.waits_for_origin, handover.searched
+            waits_for_origin = handover.waits_for_origin
+            self._searched += handover.searched
         if waits_for_origin:
             self._in_line[name] = None
         else:
             self._in_line.pop(name, None)
         if new != old:
             cache.write(new or Deletion(Custody, name))
-        return searched
 
     def _report_of(self, name: str) -> CustodyReport | None:
         """Only from a machine that is heard, and whose present agent has listed its disk."""

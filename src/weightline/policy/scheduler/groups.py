@@ -4,8 +4,7 @@
 2. They are `running` once each is ready.
 3. Once one has ended, the others are stopped. Each keeps its GPUs until its own report or death frees them.
    So a stop of a running group need only reach rank 0, which can finish its requests with the others' help.
-4. The replica ends with its last member. Unless it was stopped, it does not wait for those that are out of
-   reach. But one that has run is not called `failed` while a member may still answer on a silent machine.
+4. The replica ends with its last member. Only one that is lost does not wait for those out of reach.
 
 Nothing is remembered between steps but which groups to look at, so a new leader simply looks at all.
 """
@@ -16,6 +15,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.cancelling import cancel
 from weightline.policy.scheduler.faulty import SERVER_FAULTS
 from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.lifecycle import Lifecycle
@@ -147,13 +147,13 @@ class Groups:
             message = f"machine {silent.machine} stopped answering, and {replica.reason.message}"
             roster.doom(cache, silent, fate, Reason(Code.MACHINE_SILENT, message))
             replica = self._state.starts[name]
-        if not (silent and replica.running_at and fate is State.FAILED):
+        if fate is State.LOST:
             cache.end(replica, fate, replica.reason)
 
     def _stop_at_once(self, members: Sequence[Start]) -> None:
         for member in members:
             if member.state is State.QUEUED:
-                self._cache.end(member, State.STOPPED, None)
+                cancel(self._cache, member)
             elif member.state is not State.STOPPING or member.stop_at is not None:
                 self._cache.write(replace(member, state=State.STOPPING, stop_at=None))
 

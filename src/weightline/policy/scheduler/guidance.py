@@ -2,6 +2,7 @@
 
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import islice
 from math import inf
 from random import Random
@@ -49,6 +50,7 @@ RECEIVERS_A_STEP = 1_000
 MIN_HOLDERS_OFFERED = 32
 MOST_HOLDERS_OFFERED = 1000
 """While a receiver has no source and the origin fails it, since it may reach only a few of them."""
+GUIDANCE = "the guidance of"
 _NO_WANTS = Wants()
 
 
@@ -120,6 +122,9 @@ class Guide:
 
     def review(self, name: str) -> None:
         """Makes the machine a receiver of what it should fetch, and of what it is repairing by itself."""
+        self._cache.defects.attend(GUIDANCE, name, self._review, name)
+
+    def _review(self, name: str) -> None:
         cache = self._cache
         machine = cache.state.machines.get(name)
         if machine is None:
@@ -198,13 +203,20 @@ class Guide:
                         max(self._rested_at, cache.now - REST_SAVED_S)
                         + max(charged, LEAST_FEEDS) * REST_S_A_FEED
                     )
-                swarm.replanning = swarm.replanning or self._replan(version, swarm)
-                if next(swarm.replanning):
-                    swarm.replanning = None
+                if not cache.defects.attend("the fan-out of", version, self._plan_further, version):
+                    # Its receivers fetch as they do while nobody leads.
+                    swarm.replan_at, swarm.replanning = cache.now + REPLAN_S, None
+                    self._take_plans(swarm, (), {})
         for swarm in filter(None, map(self._swarms.get, self._entrances.step(cache.now))):
             self._unsent |= dict.fromkeys(name for name, plan in swarm.plans.items() if plan.reads_origin)
         self._sequence += 1
         return self._take_unsent()
+
+    def _plan_further(self, version: str) -> None:
+        swarm = self._swarms[version]
+        swarm.replanning = swarm.replanning or self._replan(version, swarm)
+        if next(swarm.replanning):
+            swarm.replanning = None
 
     def _end_trees(self, version: str) -> None:
         self._fanout.end(version)
@@ -220,38 +232,43 @@ class Guide:
         That of a machine which still lacks a plan is held back, or it would turn to the origin. So is
         that of one which a new leader has not looked at yet, or it would forget which copies to keep.
         """
-        guidance = {}
+        guidance: dict[str, Guidance] = {}
+        add = partial(self._add_if_ready, guidance)
         for name in list(self._unsent):
-            if name not in self._wants and self._planner.owes_wants(name):
-                continue
-            size = max(len(self._fetching.get(name, ())), len(self._wants.get(name, _NO_WANTS).fetch))
-            pause_s = PAUSE_S_A_PLAN * (size - UNPAUSED_PLANS)
-            if 0 <= self._cache.now - self._sent_at.get(name, -inf) < pause_s:
-                continue
-            if name in self._rebuilding.advice:
-                # Guidance that names a delta that has been purged since would never be delivered.
-                self.review(name)
-            swarms = {version: self._swarms[version] for version in self._fetching.get(name, ())}
-            del self._unsent[name]
-            if owing := [swarm for swarm in swarms.values() if swarm.owes_plans and name not in swarm.plans]:
-                owing[-1].unplanned[name] = None
-                continue
-            if pause_s > 0:
-                self._sent_at[name] = self._cache.now
-            plans = {
-                version: swarm.standbys.get(name) or self._entrances.routed(version, swarm.plans[name])
-                for version, swarm in swarms.items()
-                if name in swarm.plans
-            }
-            for version, swarm in swarms.items():
-                if swarm.split and version in plans and cargo.knows_parts(self._cache.state, name):
-                    plans[version] = replace(plans[version], split=swarm.split)
-            wants, rebuilds = self._wants.get(name, _NO_WANTS), self._rebuilding.advice.get(name, {})
-            if rebuilds:
-                more = (each for copy, rebuild in rebuilds.items() for each in (copy, *rebuild.deltas))
-                wants = replace(wants, fetch=tuple(dict.fromkeys((*wants.fetch, *more))))
-            guidance[name] = Guidance(self._cache.epoch, self._sequence, wants, plans, rebuilds)
+            if not self._cache.defects.attend(GUIDANCE, name, add, name):
+                del self._unsent[name]
         return guidance
+
+    def _add_if_ready(self, guidance: dict[str, Guidance], name: str) -> None:
+        if name not in self._wants and self._planner.owes_wants(name):
+            return
+        size = max(len(self._fetching.get(name, ())), len(self._wants.get(name, _NO_WANTS).fetch))
+        pause_s = PAUSE_S_A_PLAN * (size - UNPAUSED_PLANS)
+        if 0 <= self._cache.now - self._sent_at.get(name, -inf) < pause_s:
+            return
+        if name in self._rebuilding.advice:
+            # Guidance that names a delta that has been purged since would never be delivered.
+            self.review(name)
+        swarms = {version: self._swarms[version] for version in self._fetching.get(name, ())}
+        del self._unsent[name]
+        if owing := [swarm for swarm in swarms.values() if swarm.owes_plans and name not in swarm.plans]:
+            owing[-1].unplanned[name] = None
+            return
+        if pause_s > 0:
+            self._sent_at[name] = self._cache.now
+        plans = {
+            version: swarm.standbys.get(name) or self._entrances.routed(version, swarm.plans[name])
+            for version, swarm in swarms.items()
+            if name in swarm.plans
+        }
+        for version, swarm in swarms.items():
+            if swarm.split and version in plans and cargo.knows_parts(self._cache.state, name):
+                plans[version] = replace(plans[version], split=swarm.split)
+        wants, rebuilds = self._wants.get(name, _NO_WANTS), self._rebuilding.advice.get(name, {})
+        if rebuilds:
+            more = (each for copy, rebuild in rebuilds.items() for each in (copy, *rebuild.deltas))
+            wants = replace(wants, fetch=tuple(dict.fromkeys((*wants.fetch, *more))))
+        guidance[name] = Guidance(self._cache.epoch, self._sequence, wants, plans, rebuilds)
 
     def _replan(self, version: str, swarm: _Swarm) -> Iterator[bool]:
         cache = self._cache

@@ -16,7 +16,7 @@ from weightline.policy.scheduler.wait_record import farthest_source, note_delay
 from weightline.policy.scheduler.waiting import Waiting
 from weightline.records.commands import AdoptServers
 from weightline.records.machines import Duty, Machine
-from weightline.records.reasons import Code, Reason
+from weightline.records.reasons import ENDED_BEFORE_RESTORE, REBOOT_UNPROVEN, Code, Reason
 from weightline.records.reports import ALIVE, UP, Holding, Phase
 from weightline.records.starts import Group, Seat, Start, State
 
@@ -69,6 +69,8 @@ class Lifecycle:
             if start.member:
                 self.on_member_news(start)
             self._resume_drain(holding)
+        if machine.unwitnessed and live.keys().isdisjoint(machine.unwitnessed):
+            cache.write(replace(cache.state.machines[machine.name], unwitnessed=()))
         draining = machine.duty is Duty.DRAINING
         for start in list(live.values()):
             if start.state is queued:
@@ -235,6 +237,10 @@ class Lifecycle:
             if not start.member:
                 self.run(start, holding)
         elif holding.phase in (Phase.EXITED, Phase.REJECTED):
+            if start.name in machine.unwitnessed and _was_not_found(holding):
+                message = f"the virtual machine {machine.name} came back without it, and may be a clone"
+                cache.end(start, State.LOST, Reason(Code.MACHINE_RESTARTED, message, REBOOT_UNPROVEN))
+                return
             if start.state is State.STOPPING or _is_released(holding, start):
                 cache.end(start, State.STOPPED, None)
                 return
@@ -253,6 +259,12 @@ def _busy_gpus(holdings: tuple[Holding, ...]) -> set[int]:
 def _has_its_gpus(start: Start, busy_gpus: set[int]) -> bool:
     """After a restore, they may be in use by a server that the catalog has yet to learn of."""
     return not start.awaited_gpus and busy_gpus.isdisjoint(start.gpus)
+
+
+def _was_not_found(holding: Holding) -> bool:
+    """Its agent has no record of how its server ended."""
+    why = holding.reason
+    return bool(why and why.code is Code.MACHINE_RESTARTED and why.cause in (None, ENDED_BEFORE_RESTORE))
 
 
 def _is_released(holding: Holding, start: Start) -> bool:

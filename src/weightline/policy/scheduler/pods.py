@@ -42,7 +42,7 @@ class Pods:
         except WeightlineError as error:
             return self._starts.refuse(_as_pod(request.spec), error.reason, request.owner)
         self._planner.requested(spec, 1, self._cache.now)
-        spot = self._starts.find_spot(spec)
+        spot = self._starts.load.refusal(spec, 1) or self._starts.find_spot(spec)
         if isinstance(spot, Reason):
             return self._starts.refuse(spec, spot, request.owner)
         return self._starts.attempt(self._starts.new(spec, owner=request.owner), spot)

@@ -62,6 +62,10 @@ class Registrations:
         if _is_other_host(machine.spec, command.spec):
             self._refused.pop(name, None)
             machine = replace(machine, rival="", has_twin=None)
+            if _may_run_on(machine.spec, command.spec):
+                starts = cache.state.starts_on[name].values()
+                placed = (each.name for each in starts if each.state is not State.QUEUED and not each.owner)
+                machine = replace(machine, unwitnessed=tuple(placed))
             if machine.resumes and machine.deadline and machine.deadline.at <= cache.now:
                 machine = replace(machine, duty=machine.resumes, deadline=None, resumes=None)
         cache.write(
@@ -162,6 +166,12 @@ def _is_same_hardware_rebooted(known: MachineSpec, new: MachineSpec) -> bool:
         return False
     is_unique = all(each.physical and each.board for each in (old, now))
     return is_unique or new.peer_address == known.peer_address
+
+
+def _may_run_on(known: MachineSpec, new: MachineSpec) -> bool:
+    """Whether the earlier boot may. An exact clone of a virtual machine says just what its reboot would."""
+    old, now = known.hardware, new.hardware
+    return bool(old and now and old.boot != now.boot and not (old.physical and now.physical))
 
 
 def _clash(machine: Machine, address: str) -> str:

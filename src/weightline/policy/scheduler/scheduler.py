@@ -17,15 +17,16 @@ from weightline.policy.scheduler.attachments import Attachments
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.change_log import ChangeLog
 from weightline.policy.scheduler.cold_versions import ColdVersions
-from weightline.policy.scheduler.custody import Custodies, end_custody
+from weightline.policy.scheduler.custody import CUSTODY, Custodies, end_custody
 from weightline.policy.scheduler.deadlines import Deadlines
+from weightline.policy.scheduler.defects import PART
 from weightline.policy.scheduler.deployments import Context, Deployments, recalling
 from weightline.policy.scheduler.deployments.spares import Spares
 from weightline.policy.scheduler.drains import Drains
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.further_versions import refuse_unused
 from weightline.policy.scheduler.groups import Groups
-from weightline.policy.scheduler.guidance import Guide
+from weightline.policy.scheduler.guidance import GUIDANCE, Guide
 from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.lifecycle import Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
@@ -98,6 +99,7 @@ class Scheduler:
         self._rng = rng
         cache = self._cache = SchedulerCache()
         cache.origin_is_away = origin_is_away
+        cache.is_held_elsewhere = lambda copy: bool(self._entrances.neighbours.holders(copy))
         self.state = cache.state
         self.planner = Planner(cache.state, settings.planner, rng, settings.chooser, lambda: cache.working_s)
         cache.listen(Start, lambda old, new: self.planner.start_changed(old, new, cache.now))
@@ -253,17 +255,15 @@ class Scheduler:
 
     def step(self, now: float, behind: bool = False) -> Step:
         """`behind`: more commands wait than one batch takes, so advice that can wait should."""
-        cache = self._cache
+        cache, attend = self._cache, self._cache.defects.attend_part
         cache.now = now
-        if self._guide is None:
+        if (guide := self._guide) is None:
             raise RuntimeError("only the leader decides")
         if abs(now - self._swept_at) >= SWEEP_S:
             self._sweep()
-            for machine in self._cold.review():
-                self._guide.resend(machine)
+            attend("cold versions", partial(self._review_cold_versions, guide))
         self._reconcile_machines()
-        for start, spot in self.planner.moves(now, self._faulty.shunned_by):
-            self._starts.attempt(start, spot)
+        attend("moves", self._move_queued)
         self.anywhere.step()
         self._health.publish()
         self._groups.settle()
@@ -274,15 +274,17 @@ class Scheduler:
         while changed := self._preemptions.settle():
             self._due |= changed
             self._groups.settle()
-        self._attachments.step()
-        guidance = self._cold.marked(self._guide.step(behind))
-        self._custodies.commit_kept()
-        self._custodies.step()
+        guidance: dict[str, Guidance] = {}
+        attend("attachments", self._attachments.step)
+        attend("guidance", lambda: guidance.update(self._cold.marked(guide.step(behind))))
+        attend("kept copies", self._custodies.commit_kept)
+        attend("custody", self._custodies.step)
+        is_aside = partial(cache.defects.is_aside, PART)
         unfinished = (
             bool(self._due)
-            or self._guide.unfinished
-            or self._custodies.unfinished
-            or self._attachments.unfinished
+            or (guide.unfinished and not is_aside("guidance"))
+            or (self._custodies.unfinished and not is_aside("custody"))
+            or (self._attachments.unfinished and not is_aside("attachments"))
             or self._deployments.unfinished
         )
         return Step(cache.take_batch(), guidance, unfinished, self._reloads.next_drain_ends_in_s)
@@ -357,7 +359,6 @@ class Scheduler:
             case commands.AdoptServers():
                 self._lifecycle.adopt(command)
             case commands.SteerPods():
-                self._check_queue(len(command.pods))
                 self._pods.release(command.released)
                 return list(map(self._pods.steer, command.pods))
             case commands.ClaimPod():
@@ -396,16 +397,13 @@ class Scheduler:
         spec = self._starts.resolve(command.spec)
         refuse_unused(self.state, spec)
         versions.refuse_under_consent(self._cache, spec)
-        self._check_queue(command.replicas * (spec.machines or 1))
+        if refusal := self._starts.load.refusal(spec, command.replicas * (spec.machines or 1)):
+            raise WeightlineError.of(refusal)
         self._deployments.offer_room()
         count, over_quota = self._starts.within_quota(spec, command.replicas)
         self.planner.requested(spec, count, self._cache.now)
         starts, no_room = self._starts.admit(spec, count)
         return spec, starts, no_room or over_quota
-
-    def _check_queue(self, more: int) -> None:
-        if refusal := self._starts.load.refusal(more):
-            raise WeightlineError.of(refusal)
 
     def _stop(self, command: commands.StopStarts) -> list[Start]:
         for server_id, its_machines in command.lost.items():
@@ -421,6 +419,7 @@ class Scheduler:
             if not chosen:
                 self._cache.version(command.version)
             self._returns.stop_version(command.version, command.team)
+            self.anywhere.stop_lost(command.version, command.team)
             deletions.note_stop(self._cache, command.version, command.team)
         return [
             self.anywhere.stop(remotes[s.name]) if s.site else self._starts.stop(s) for s in chosen.values()
@@ -458,10 +457,23 @@ class Scheduler:
         if self._guide:
             self._guide.review(name)
 
+    def _review_cold_versions(self, guide: Guiding) -> None:
+        for machine in self._cold.review():
+            guide.resend(machine)
+
+    def _move_queued(self) -> None:
+        for start, spot in self.planner.moves(self._cache.now, self._faulty.shunned_by):
+            self._starts.attempt(start, spot)
+
     def _retry_what_was_set_aside(self) -> None:
         for kind, name in self._cache.defects.take_due():
-            if kind == "machine":
+            if kind in ("machine", GUIDANCE):
                 self._due[name] = None
+                self.reconnected(name)
+            elif kind == "attachment":
+                self._attachments.look_again(name)
+            elif kind == CUSTODY:
+                self._custodies.look_again(name)
             elif record := (self.state.deployments if kind == "deployment" else self.state.starts).get(name):
                 self._cache.write(record)
 
@@ -485,7 +497,7 @@ class Scheduler:
         self._rulings.sweep()
         retention.note_gap(cache)
         self.liveness.remove_long_dead()
-        self._attachments.sweep()
+        cache.defects.attend_part("the timers of attachments", self._attachments.sweep)
         self._deployments.sweep()
         if cache.working_s >= self._save_demand_s:
             self._save_demand_s = cache.working_s + SAVE_DEMAND_S

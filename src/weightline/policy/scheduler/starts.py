@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from weightline.policy.planner import Assignment, Planner
 from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.cancelling import cancel
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.inheritance import cache_to_inherit
 from weightline.policy.scheduler.load import Load
@@ -69,10 +70,12 @@ class Starts:
         avoid: Collection[str] = (),
         prefer: Sequence[Mapping[int, str]] = (),
         preempts: bool = True,
+        owed: int = 0,
     ) -> tuple[list[Start], Reason | None]:
         """Books as many whole replicas as there is room for. Returns them, and why not more.
 
         `prefer` gives, for each of the first replicas, the machines of a group that it replaces, by rank.
+        The first `owed` replace replicas that have run, and no limit on the queue holds those back.
         """
         if retired := self._cache.retirement(spec):
             return [], retired
@@ -82,7 +85,10 @@ class Starts:
         alike: Assignment | None = None
         while len(admitted) < count:
             survivors = prefer[len(admitted)] if len(admitted) < len(prefer) else {}
-            spots = self.load.refusal(spec.machines or 1) or (
+            is_full = (
+                None if len(admitted) < owed else self.load.refusal(spec, spec.machines or 1, deployment)
+            )
+            spots = is_full or (
                 [alike] if alike else self.find_spots(spec, avoid, deployment, survivors, preempts)
             )
             if isinstance(spots, Reason):
@@ -220,7 +226,7 @@ class Starts:
         """A deployment's replica drains for that deployment's `drain_s`, whoever stops it."""
         cache = self._cache
         if start.state is State.QUEUED:
-            return cache.end(start, State.STOPPED, None)
+            return cancel(cache, start)
         if start.rank and start.state is State.STOPPING:
             return start
         if deployment := cache.state.deployment_of(start):

@@ -59,11 +59,23 @@ def test_one_that_passes_every_trial_is_kept_from_one_replica(aliases: tuple[str
     for _ in range(6):
         crash(fleet, *fleet.routed("bad"))
         fewest.append(fewest_serving(fleet, 5 * TRIAL_S))
-    assert min(fewest[2:]) >= 1
+    assert min(fewest[1:]) >= 1
     assert len(fleet.routed("bad")) == 2 and fleet.view("bad").reason.cause == "on_trial"
     fleet.attach("bad", "a:1")
     fleet.run(3)
     assert len(fleet.routed("bad")) == 3
+
+
+def test_one_that_has_ended_every_replica_in_turn_never_does_again() -> None:
+    fleet = trusting(3, None)
+    fleet.loads = lambda _: True
+    for replica in fleet.routed("bad"):
+        crash(fleet, replica)
+        fleet.run(2)
+    fleet.loads = lambda _: False
+    fleet.run(10 * TRIAL_S)
+    crash(fleet, *fleet.routed("bad"))
+    assert fewest_serving(fleet, TRIAL_S) >= 1
 
 
 def test_one_that_hangs_servers_does_not_move_to_the_last() -> None:

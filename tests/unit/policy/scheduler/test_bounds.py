@@ -9,7 +9,7 @@ from tests.support.policy.scheduling import Fleet
 from weightline.net.channel import MAX_MESSAGE_BYTES
 from weightline.policy.orders import orders_for
 from weightline.policy.scheduler import load
-from weightline.policy.scheduler.attachments import spreading
+from weightline.policy.scheduler.attachments import places
 from weightline.records import commands
 from weightline.records.limits import MAX_MACHINE_ATTACHMENTS, MAX_MACHINE_START_BYTES
 from weightline.records.loads import Load, Step
@@ -33,7 +33,7 @@ def test_a_machine_takes_no_more_starts_than_its_orders_can_carry(monkeypatch):
 
 
 def test_deployments_keep_to_the_limit_on_queued_starts(monkeypatch):
-    monkeypatch.setattr(load, "MAX_QUEUED_STARTS", 3)
+    monkeypatch.setattr(load, "MAX_QUEUED_STARTS", 6)
     fleet = Fleet(1, gpus=8)
     fleet.publish("a:1")
     fleet.stuck.add("m0")
@@ -41,9 +41,10 @@ def test_deployments_keep_to_the_limit_on_queued_starts(monkeypatch):
     fleet.run(3)
     assert len(fleet.catalog.starts) == 3
     assert fleet.catalog.deployments["chat"].reason.code is Code.OVERLOADED
+    assert fleet.submit(commands.CreateStarts("k", StartSpec("a:1", 0), 3)).refusal is None
     fleet.stuck.clear()
     fleet.run(10)
-    assert len(fleet.running()) == 8
+    assert len(fleet.running()) == 11
 
 
 @pytest.mark.parametrize("change", [{"labels": {"pool": "b"}}, {"gpus": 2}])
@@ -84,7 +85,7 @@ def test_a_known_clone_stays_out_while_an_idle_original_restarts():
 
 
 def test_a_machine_takes_no_more_attachments_than_its_orders_can_carry(monkeypatch):
-    monkeypatch.setattr(spreading, "MAX_MACHINE_ATTACHMENTS", 10, raising=False)
+    monkeypatch.setattr(places, "MAX_MACHINE_ATTACHMENTS", 10)
     fleet = AttachingFleet(1)
     fleet.scale(StartSpec("m:1", 0), 4)
     fleet.run(2)

@@ -109,13 +109,24 @@ def test_a_member_that_is_silent_before_running_ends_the_group_but_keeps_its_own
     assert fleet.latest(replica).state is State.PLACED
     fleet.run(3)
     assert (fleet.latest(replica).state, fleet.latest(replica).reason.code) == (
-        State.FAILED,
+        State.STOPPING,
         Code.MACHINE_SILENT,
     )
-    assert list(fleet.catalog.starts) == [members[rank].name]
+    assert fleet.catalog.starts.keys() == {replica.name, members[rank].name}
     fleet.restore(members[rank].machine)
     fleet.run(1)
-    assert not fleet.catalog.starts
+    assert not fleet.catalog.starts and fleet.latest(replica).state is State.FAILED
+
+
+@pytest.mark.parametrize("max_surge", [0, 1])
+def test_a_group_that_never_ran_is_replaced_while_its_silent_member_is_awaited(max_surge):
+    fleet = fleet_of(4)
+    fleet.scale(StartSpec("a:1", machines=3), 1, max_surge=max_surge, max_unavailable=1)
+    fleet.run(0.25)
+    (first,) = fleet.catalog.starts_of_deployment["chat"].values()
+    fleet.silence(first.machines[1])
+    fleet.run(20)
+    assert len(serving(fleet)) == 1 and fleet.latest(first).state is State.STOPPING
 
 
 def test_a_member_whose_processes_will_not_go_does_not_keep_the_others():
@@ -126,8 +137,25 @@ def test_a_member_whose_processes_will_not_go_does_not_keep_the_others():
     fleet.silent.add(stuck.machine)
     fleet.report(stuck.machine, holding(stuck, Phase.READY, Reason(Code.STALLED, "it hangs", "unkillable")))
     fleet.run(1)
+    assert fleet.latest(replica).state is State.STOPPING
+    assert fleet.catalog.starts.keys() == {replica.name, stuck.name}
+    fleet.silent.clear()
+    fleet.run(1)
     assert fleet.latest(replica).state is State.FAILED
-    assert list(fleet.catalog.starts) == [stuck.name]
+
+
+def test_a_failed_group_whose_processes_will_not_go_counts_as_a_failure_and_is_replaced():
+    fleet = QueueFleet(4)
+    fleet.deploy("chat", StartSpec("a:1", machines=3), 1, max_surge=0, max_unavailable=1)
+    fleet.run(1)
+    (first,) = fleet.serving("chat")
+    members = fleet.catalog.bookings(first)
+    fleet.unkillable.add(members[1].name)
+    crash(fleet, members[0])
+    failures = []
+    fleet.run(10, lambda: failures.append(chat(fleet).failures))
+    assert len(fleet.serving("chat")) == 1 and fleet.latest(first).state is State.STOPPING
+    assert max(failures) == 1
 
 
 def test_a_running_group_is_doubted_while_a_member_is_silent_and_lost_with_its_machine():

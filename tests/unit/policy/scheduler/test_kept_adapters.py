@@ -82,3 +82,20 @@ def test_an_attachment_fails_while_its_deployment_can_have_no_replica():
     change(fleet, labels={"gpu": None})
     fleet.run(10)
     assert fleet.view("sql").state == "attached"
+
+
+def test_repeats_of_a_refused_change_cost_no_further_replica_the_old_version():
+    fleet = serving_sql(3)
+    for _ in range(3):
+        fleet.attach("sql", "a:2", 1)
+        fleet.run(4)
+        assert list(fleet.routed("sql").values()) == ["a:1"] * 2
+
+
+def test_the_replica_that_tries_a_new_version_drains_the_old_one_first():
+    fleet = serving_sql(3)
+    fleet.scale("m:1", 3, drain_s=8)
+    fleet.attach("sql", "a:2", 1)
+    fleet.run(7.5)
+    assert len(fleet.routed("sql")) == 2
+    assert [fleet.loaded(each.name) for each in fleet.running()] == [{"sql": "a:1"}] * 3

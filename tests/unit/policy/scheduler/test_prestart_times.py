@@ -1,5 +1,7 @@
 """Estimates and placement count the longer of a fetch and a prestart."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 
@@ -9,7 +11,7 @@ from weightline.policy.sites.splitting import split
 from weightline.records import commands
 from weightline.records.loads import Ability, Prestart
 from weightline.records.reports import Holding
-from weightline.records.starts import Start, StartSpec
+from weightline.records.starts import Start, StartSpec, State
 
 
 class PrestartingFleet(Fleet):
@@ -50,12 +52,28 @@ def test_a_start_gives_up_its_process_only_for_a_copy_that_repays_another_start_
     assert bool(bench.step(1)) == moves
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a queued start ends without its agent's word")
-def test_a_queued_start_is_not_stopped_while_its_machine_reports_a_process():
-    fleet = PrestartingFleet(1)
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_queued_start_is_not_stopped_while_its_machine_reports_a_process(machines):
+    fleet = PrestartingFleet(0)
+    fleet.upgrade_agents()
+    for name in "m0", "m1":
+        fleet.join(name)
+    fleet.publish("a:1")
+    fleet.stuck = {"m0", "m1"}
+    (start,) = fleet.submit(commands.CreateStarts("key", StartSpec("a:1", machines=machines), 1)).starts
+    fleet.run(2)
+    fleet.submit(commands.StopStarts((start.name,)))
+    assert fleet.latest(start).state is State.STOPPING
+    fleet.run(1)
+    assert fleet.latest(start).state is State.STOPPED
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a queued start fails without its agent's word")
+def test_a_queued_start_does_not_fail_while_its_machine_reports_a_process():
+    fleet = PrestartingFleet(1, stall_timeout_s=5)
     fleet.publish("a:1")
     fleet.stuck = {"m0"}
     (start,) = fleet.start("a:1")
-    fleet.run(2)
-    fleet.submit(commands.StopStarts((start.name,)))
-    assert start.name in fleet.catalog.starts
+    states = []
+    fleet.run(10, lambda: states.append(fleet.latest(start).state))
+    assert (State.QUEUED, State.FAILED) not in pairwise(states)

@@ -4,6 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.policy.deployments import change, chat, deployed, versions
+from tests.support.policy.scheduling import Fleet
+from weightline.policy.sites.entrances import Entrances
+from weightline.records.crossings import Offer
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 
@@ -57,3 +60,27 @@ def test_a_version_that_is_lost_costs_no_good_replica():
     change(fleet, version="a:2")
     fleet.run(60)
     assert fleet.running() == before and chat(fleet).reason.code is Code.ORIGIN_CHANGED
+
+
+def losing(machines: int) -> Fleet:
+    fleet = deployed(machines, 2, max_unavailable=1, drain_s=0)
+    fleet.catalog.apply(replace(fleet.catalog.versions["a:2"], origin_broken=True))
+    fleet.fail_over()
+    return fleet
+
+
+def test_the_origin_is_not_blamed_while_a_fetch_advances():
+    fleet = losing(3)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.work = lambda _: (CopyWork("a:2", Phase.FETCHING, int(fleet.elapsed_s), 1_000_000, 1.0),)
+    change(fleet, version="a:2")
+    fleet.run(20)
+    assert chat(fleet).reason is None
+
+
+def test_another_site_makes_up_for_the_origin(monkeypatch):
+    monkeypatch.setattr(type(Entrances().neighbours), "holders", lambda *_: {"there": Offer()})
+    fleet = losing(2)
+    change(fleet, version="a:2")
+    fleet.run(60)
+    assert versions(fleet) == ["a:2"] * 2

@@ -16,7 +16,7 @@ from msgspec import msgpack
 from weightline.controller.api.across.hearing import hear
 from weightline.controller.api.across.hosting import WATCH_S
 from weightline.controller.api.across.own_site import OwnSite
-from weightline.controller.leader.history import DAY_S
+from weightline.controller.leader.series import DAY_S
 from weightline.etcd.lasting import Lasting
 from weightline.records import commands
 from weightline.records.anywhere import AWAITING_SITE, SITE_UNREACHABLE, Dealings, RemoteStart, Split

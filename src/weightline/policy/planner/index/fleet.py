@@ -61,8 +61,8 @@ class Fleet:
         """Machines on which a start waits for a fetch."""
         self.spares: Mask = 0
         """Machines that are getting ready for the replicas of silent ones."""
-        self.crowded: Mask = 0
-        """Machines with as many starts as one message of orders can carry."""
+        self.crowded: dict[str, Mask] = {}
+        """Machines with as many starts as their orders can carry, or by team, with its share of that."""
         self.by_free_gpus: list[Mask] = [0]
         """The usable machines, by their number of free GPUs."""
         self.idle: Mask = 0

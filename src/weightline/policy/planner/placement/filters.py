@@ -11,6 +11,7 @@ from weightline.policy.planner.placement.queue import NOTHING_RESERVED, Reserved
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import StartSpec
+from weightline.records.teams import claimant
 from weightline.records.units import format_bytes
 
 
@@ -134,6 +135,15 @@ def _reserved_refusal(fleet: Fleet, need: Need) -> str:
     return f"{host.name} {_reserved_objection(host, need)}; stop some starts or add machines"
 
 
+def crowded_for(fleet: Fleet, need: Need) -> Mask:
+    by_team = fleet.crowded
+    return by_team.get("", 0) | by_team.get(claimant(need.spec, need.deployment), 0) if by_team else 0
+
+
+def _not_crowded(fleet: Fleet, need: Need) -> Mask:
+    return without(fleet.registered, crowded_for(fleet, need)) if fleet.crowded else fleet.registered
+
+
 def _crowded_refusal(fleet: Fleet, need: Need) -> str:
     host = _one_of(fleet, passing(fleet, need, CHANGING[:-1]))
     return f"{host.name} {NOT_CROWDED.objection(host, need)}; stop some or add machines"
@@ -233,9 +243,9 @@ DISK_ROOM = Rule(
 """Too costly to index, so a machine passes until `Fleet.has_room` has looked at it."""
 NOT_CROWDED = Rule(
     Code.NO_CAPACITY,
-    lambda fleet, need: without(fleet.registered, fleet.crowded) if fleet.crowded else fleet.registered,
+    _not_crowded,
     _crowded_refusal,
-    lambda host, need: "has as many starts as one machine can be told of",
+    lambda host, need: "has as many starts as one machine can be told of, or this team's share of them",
     "too_many_starts",
 )
 CHANGING = (USABLE, FREE_GPUS, NOT_RESERVED, DISK_ROOM, NOT_CROWDED)

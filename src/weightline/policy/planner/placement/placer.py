@@ -95,7 +95,8 @@ class Placer:
 
     def alike(self, need: Need, last: Assignment, now: float) -> Assignment | None:
         host = self._fleet.by_name[last.machine]
-        if self._fleet.crowded & host.bit or not self._chooser.would_stay(host, need.version, need.gpus, now):
+        is_crowded = filters.crowded_for(self._fleet, need) & host.bit
+        if is_crowded or not self._chooser.would_stay(host, need.version, need.gpus, now):
             return None
         gpus = pick(free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus), need.gpus)
         return replace(last, gpus=gpus)

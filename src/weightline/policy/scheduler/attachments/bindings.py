@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.attachments import adopting
 from weightline.policy.scheduler.attachments.group_hooks import GroupHooks
+from weightline.policy.scheduler.attachments.places import Places
 from weightline.policy.scheduler.attachments.trials import Trials
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.retention import note_use
@@ -52,6 +53,7 @@ class Bindings:
         self._cache, self._state = cache, cache.state
         self.group_hooks = GroupHooks(cache)
         self.trials = Trials(cache)
+        self.places = Places(cache)
         self._heard: dict[str, _Heard] = {}
         self._serial = 0
         self._pauses_end_s: dict[str, float] = {}

@@ -13,12 +13,7 @@ from weightline.policy.scheduler.attachments.bindings import (
     Bindings,
     inability,
 )
-from weightline.policy.scheduler.attachments.spreading import (
-    Moves,
-    Spreading,
-    crowded_above,
-    has_full_machine,
-)
+from weightline.policy.scheduler.attachments.spreading import Moves, Spreading, crowded_above
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deletions import note_detach
 from weightline.policy.scheduler.versions import refuse_if_retired
@@ -187,13 +182,21 @@ class Attachments:
             if (work := work + self._advance(name)) >= WORK_PER_STEP:
                 break
 
+    def look_again(self, name: str) -> None:
+        self._due[name] = None
+
     def _advance(self, name: str) -> int:
         """Returns how much work that was."""
+        before = len(self._state.bindings_of.get(name, ()))
+        self._cache.defects.attend("attachment", name, self._make_pass, name)
+        self._due.pop(name, None)
+        return 1 + max(before, len(self._state.bindings_of.get(name, ())))
+
+    def _make_pass(self, name: str) -> None:
         state, wish = self._state, self._state.attachment(name)
         if wish is None and name in state.attachments:
             self._cache.write(Deletion(Attachment, name))
-        before = list(state.bindings_of.get(name, {}).values())
-        for binding in before:
+        for binding in list(state.bindings_of.get(name, {}).values()):
             if binding.start not in state.starts:
                 self._bindings.delete(binding)
             elif binding.stage is Stage.DRAINING:
@@ -209,8 +212,6 @@ class Attachments:
                 self._open[wish.target][name] = None
             if spreading.has_spared:
                 self._asks_at_s[name] = self._cache.working_s + SPARED_S
-        self._due.pop(name, None)
-        return 1 + max(len(before), len(state.bindings_of.get(name, ())))
 
     def _close(self, wish: Attachment) -> None:
         self._open[wish.target].pop(wish.name, None)
@@ -289,16 +290,18 @@ class Attachments:
     def _check_room(self, command: Attach) -> None:
         state, target = self._state, command.target
         counts = [len(state.bindings_on.get(each.name, ())) for each in state.replicas_of(target)]
-        full = [has_full_machine(state, each) for each in state.replicas_of(target)]
+        full = [self._bindings.places.has_full_machine(each) for each in state.replicas_of(target)]
         taken = (min if command.replicas else max)(counts, default=0)
         if taken >= MAX_SERVER_ATTACHMENTS:
             message = _is_full(target)
         elif any(full) and (all(full) or not command.replicas):
             message = f"{target} has no room for it: a machine takes {MAX_MACHINE_ATTACHMENTS:,} attachments"
-        elif max(len(state.attachments), len(state.bindings)) >= MAX_SITE_ATTACHMENTS:
+        elif not self._bindings.places.may_ask(target):
             message = f"a site's servers take {MAX_SITE_ATTACHMENTS:,} attachments in all"
         else:
             return
+        if state.teams and taken < MAX_SERVER_ATTACHMENTS:
+            message += ", and a team only as many as stay free"
         raise WeightlineError(Code.NO_CAPACITY, message, "too_many_attachments")
 
     def _check_total(self, command: Attach, known: Attachment | None) -> None:

@@ -9,9 +9,8 @@ from msgspec.structs import replace
 from weightline.policy.scheduler.attachments.bindings import Bindings, inability
 from weightline.policy.scheduler.attachments.sparing import SPARED, Sparing
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.policy.state import CatalogState
 from weightline.records.attachments import Attachment, Binding, Stage, Target
-from weightline.records.limits import MAX_MACHINE_ATTACHMENTS, MAX_SERVER_ATTACHMENTS, MAX_SITE_ATTACHMENTS
+from weightline.records.limits import MAX_SERVER_ATTACHMENTS
 from weightline.records.loads import HOOK_REFUSED
 from weightline.records.starts import Start, State
 
@@ -36,10 +35,6 @@ class Moves:
 def crowded_above(counts: Collection[int]) -> float:
     """How many attachments are too many for one of the replicas that have these numbers of them."""
     return 8 + 1.5 * sum(counts) / max(1, len(counts))
-
-
-def has_full_machine(state: CatalogState, replica: Start) -> bool:
-    return any(len(state.bound_on.get(name, ())) >= MAX_MACHINE_ATTACHMENTS for name in replica.machines)
 
 
 class Spreading:
@@ -118,8 +113,7 @@ class Spreading:
         ]
 
     def _has_room(self, replica: Start) -> bool:
-        is_full = self._count(replica) >= MAX_SERVER_ATTACHMENTS or has_full_machine(self._state, replica)
-        return not is_full and len(self._state.bindings) < MAX_SITE_ATTACHMENTS
+        return self._count(replica) < MAX_SERVER_ATTACHMENTS and self._bindings.places.may_bind(replica)
 
     def _choose(self, wanted: int) -> list[Start]:
         """Those that serve with it keep it. Then come those that hold the copy, and then the emptiest."""
@@ -156,10 +150,9 @@ class Spreading:
         return 1 if self._outdated and self._current[id].stage is Stage.LOADING else 4
 
     def _with_a_free_try(self, keepers: list[Start], wanted: int) -> list[Start]:
-        """A version that has loaded nowhere is tried again where that costs no replica the old one."""
+        """A version that has loaded nowhere is tried where that costs no replica the old one."""
         outdated = self._outdated
-        is_first_try = not (self._failed or self._paused_s or self._current.keys() - outdated.keys())
-        if self._wish.proven or not outdated or is_first_try:
+        if self._wish.proven or not outdated:
             return keepers
         free = [each for each in keepers if each.name not in outdated] or [
             each
@@ -174,6 +167,8 @@ class Spreading:
         current, outdated = self._current, self._outdated
         serving = [each.name for each in chosen if each.is_serving]
         having = sum(map(self._has_it, serving))
+        unchosen = (outdated.keys() | current.keys()) - {each.name for each in chosen}
+        is_elsewhere = any(self._has_it(id) and self._state.starts[id].is_serving for id in unchosen)
         is_tried = any(current[id].stage is Stage.LOADING for id in serving)
         is_tried = is_tried or any(map(self._bindings.is_in_hook, current.values()))
         is_tried = is_tried or any(map(self._bindings.trials.is_under_way, current.values()))
@@ -186,7 +181,7 @@ class Spreading:
             binding, old = current[replica.name], outdated.get(replica.name)
             others = having - bool(old and replica.is_serving)
             # With nobody to take its requests, a drain would only make the gap longer.
-            drains = others > 0 or not replica.is_serving
+            drains = others > 0 or is_elsewhere or not replica.is_serving
             if binding.stage is Stage.STAGING:
                 # The one that goes first must not hold the others up with its fetch.
                 needs_copy = old or replica.group or (len(chosen) > 1 and not self._wish.proven)

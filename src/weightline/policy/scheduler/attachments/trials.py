@@ -7,6 +7,7 @@ suspects than its `company`, which halves with each further crash. Only one that
 Trust is not final. A crash that no such suspect explains puts the trusted ones under *watch*, for longer each
 time. They lose their trust if a server that gets them meanwhile crashes too, or if no replica of several is
 left. A replica that had one before the crash, and serves on for `TRIAL_S`, clears its count.
+Crashes of several servers that leave no replica count as two, so one replica is spared from then on.
 """
 
 from collections.abc import Iterator
@@ -127,20 +128,32 @@ class Trials:
                 continue
             is_watched = bool(wish.crashes) and now < wish.watched_until
             is_again = is_watched and binding.watched_until == wish.watched_until
-            if is_again or not is_watched:
-                until = now + min(FIRST_WATCH_S * 4 ** min(wish.crashes, 8), LONGEST_WATCH_S)
-                wish = replace(wish, crashes=wish.crashes + 1, watched_until=until)
+            ends_all = was_last(wish.target) and (is_watched or self._is_down_elsewhere(binding))
+            if is_again or not is_watched or (ends_all and wish.crashes < 2):
+                earlier = max(wish.crashes, ends_all)
+                until = now + min(FIRST_WATCH_S * 4 ** min(earlier, 8), LONGEST_WATCH_S)
+                wish = replace(wish, crashes=earlier + 1, watched_until=until)
                 self._cache.write(wish)
             if is_again or was_last(wish.target):
                 self._cache.write(replace(wish, trusted=False))
-            for name in self._state.bindings_of[wish.name]:
-                self._ends_s.pop(name, None)
+            for other in list(self._state.bindings_of[wish.name].values()):
+                self._ends_s.pop(other.name, None)
+                has_run = (start := self._state.starts.get(other.start)) is None or start.running_at
+                if not has_run and other.stage is Stage.LOADING and other.watched_until != wish.watched_until:
+                    # It has not had it before this crash, so its serving on will clear nothing.
+                    self._cache.write(replace(other, watched_until=wish.watched_until))
 
     def _was_last(self, replica: str, target: Target) -> bool:
         """Whether a deployment of several has no other replica that serves."""
         deployment = None if target.is_start else self._state.deployments.get(target.name)
         others = (each for each in self._state.replicas_of(target) if each.name != replica)
         return bool(deployment and deployment.replicas > 1) and not any(each.is_serving for each in others)
+
+    def _is_down_elsewhere(self, binding: Binding) -> bool:
+        """Whether another server that has the attachment has crashed, and has yet to end."""
+        others = filter(self._may_be_loaded, self._state.bindings_of[binding.attachment].values())
+        replicas = (self._state.starts.get(each.start) for each in others if each.start != binding.start)
+        return any(each and each.reason and each.reason.code in CRASHES for each in replicas)
 
     def _is_suspect(self, binding: Binding) -> bool:
         wish = self.attachment_of(binding)

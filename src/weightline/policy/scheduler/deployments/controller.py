@@ -20,7 +20,7 @@ from weightline.records.catalog import Deletion, MirroredRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, Desired, Given
 from weightline.records.machines import Machine
-from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.reasons import REBOOT_UNPROVEN, Code, Reason, WeightlineError
 from weightline.records.starts import LEFTOVER_CAUSES, Start, State
 from weightline.records.teams import Team, owner_of
 from weightline.records.versions import Version
@@ -339,6 +339,8 @@ class Deployments:
                     replace(reason, code=Code.SERVER_EXITED) if reason.cause in LEFTOVER_CAUSES else reason
                 )
                 deployment = self._failed(deployment, replace(start, reason=ended))
+            elif start.group and start.group.fate is State.FAILED:
+                deployment = self._failed(deployment, start)
         return deployment
 
     def _failed(self, deployment: Deployment, start: Start) -> Deployment:
@@ -388,14 +390,15 @@ class Deployments:
         # A roll may have freed a failed replica's room, and needs it for another try or to go back.
         is_rolling = known.last_good not in (None, known.spec)
         # A replacement may have to wait for a pause to end, or for its group's last member to go.
-        is_kept = start.state is State.FAILED and (is_rolling or start.member or start.placed_at)
+        has_failed = start.state is State.FAILED or (start.reason and start.reason.cause) == REBOOT_UNPROVEN
+        is_kept = has_failed and (is_rolling or start.member or start.placed_at)
         if start.machine and (start.state is State.STOPPED or is_kept):
             Room(self._context, known).note_freed(start)
         if is_kept and not is_rolling:
             Room(self._context, known).note_failure()
         if start.group and start.placed_at and start.state is not State.STOPPED:
             self._rollout(known).broken.ended(start)
-        if start.state is State.FAILED and not start.member:
+        if has_failed and not start.member:
             desired.write(self._cache, self._failed(known, start))
 
     def _touch(self, start: Start) -> None:

@@ -314,8 +314,9 @@ class Rollout:
             return spot if isinstance(spot, Reason) else None
         most = STARTS_PER_STEP // (spec.machines or 1)
         for avoid, preempts in self._tries(spec, ranks):
+            owed = self._deployment.standing - len(self._census.current) - len(self._census.staying_old)
             admitted, refusal = context.starts.admit(
-                spec, min(count, most), name, [*avoid, *never], self.broken.vacated, preempts
+                spec, min(count, most), name, [*avoid, *never], self.broken.vacated, preempts, owed
             )
             # A group that is rebuilt around its survivors shows no demand for further copies.
             added = len(admitted) - len(self.broken.vacated)
@@ -449,7 +450,7 @@ class Rollout:
             pause = _PAUSED if self._paused and census.missing > 0 else None
             failure = self.failures.of_new.reason or failure or pause
         is_held = census.missing > 0 and census.old and not plan.is_retry and _is_placeable(refusal)
-        if is_held and (unsupplied := self._supply.hindrance(plan.new)):
+        if is_held and (unsupplied := self._supply.reason(plan.new, census)):
             refusal, failure = None, failure or unsupplied
         reason = reason_for(self._context, deployment, census, refusal, failure) or hindrance
         above = max(0, len(census.current) + len(census.old) - deployment.replicas)
