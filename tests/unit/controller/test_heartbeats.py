@@ -12,6 +12,10 @@ from weightline.net.channel import frame
 from weightline.protocol.messages import Heartbeat
 from weightline.records.reports import Presence
 
+UNNOTICED = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="a starved controller takes four late machines for its own lag"
+)
+
 
 def test_heartbeats_that_an_unfit_controller_has_let_pass_are_echoed_as_stale_before_the_next():
     health, sent = Mock(still_s=0.0, starting=False), []
@@ -31,11 +35,17 @@ def test_heartbeats_that_an_unfit_controller_has_let_pass_are_echoed_as_stale_be
 @pytest.mark.parametrize("turn_s", [TICK_S, 0.4])
 @pytest.mark.parametrize(
     ("unheard", "denied_share", "silent"),
-    [(1, 0.98, 1), (3, 0.98, 3), (4, 0.98, 0), (10, 0.98, 0), (1, 0.0, 0)],
+    [
+        (1, 0.98, 1),
+        (3, 0.98, 3),
+        pytest.param(4, 0.98, 4, marks=UNNOTICED),
+        (10, 0.98, 0),
+        (1, 0.0, 0),
+    ],
     ids=[
         "one is gone",
         "three are gone",
-        "it may be behind with four",
+        "four are gone",
         "it is behind with all",
         "it was paused",
     ],

@@ -1,5 +1,7 @@
 """When keys and ended starts are forgotten, across terms of leadership."""
 
+import pytest
+
 from tests.support.catalog.history import Store
 from weightline.controller.leader import history as module
 from weightline.controller.leader.series import DAY_S
@@ -65,7 +67,8 @@ async def test_a_flood_of_refused_starts_pushes_out_no_other():
     assert "ran" in store.tables[EndedStart] and "0-0" not in store.tables[EndedStart]
 
 
-async def test_ended_starts_beyond_their_share_of_the_quota_go_oldest_first():
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the flooding team's own oldest starts go")
+async def test_ended_starts_last_their_keys_day_even_for_the_caller_that_floods():
     store = Store()
     store.tables[EndedStart] = {}
     history, spec = await store.new_term(uptime_s=0), StartSpec("m:1", labels={"k": "x" * 2_000})
@@ -73,7 +76,7 @@ async def test_ended_starts_beyond_their_share_of_the_quota_go_oldest_first():
         await store.commit(history, after_s=2)
         names = (f"{batch}-{number}" for number in range(500))
         await store.write(history, [EndedStart(n, Start(n, spec, State.STOPPED, 0.0)) for n in names])
-    assert [name in store.tables[EndedStart] for name in ("0-0", "2-499")] == [False, True]
+    assert [name in store.tables[EndedStart] for name in ("0-0", "2-499")] == [True, True]
 
 
 def ended(name: str, team: str) -> EndedStart:

@@ -103,7 +103,7 @@ async def test_a_command_on_which_the_scheduler_fails_is_answered_and_so_not_sen
     catalog, reply = Mock(generation=1, limits=Limits(), fence=None, shortage=None), Mock()
     catalog.read = AsyncMock(return_value={})
     term = Term(Fence("c0", 1, 0), Clock(), catalog, Mock(submit=Mock(side_effect=KeyError)), Mock())
-    term._history = AsyncMock()
+    term._history = AsyncMock(has_room_for_call=lambda _: True)
     term.submit(Submit(0, "key", StopStarts(("s-1",))), reply)
     with pytest.raises(KeyError):
         await term.run()

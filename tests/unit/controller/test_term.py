@@ -37,7 +37,7 @@ async def test_a_nearly_full_catalog_lets_a_patch_change_a_deployment_but_not_ma
 
 
 async def test_a_modest_caller_passes_a_flood_whose_own_order_is_kept():
-    scheduler = SimpleNamespace(liveness=SimpleNamespace(settled=True))
+    scheduler = SimpleNamespace(liveness=SimpleNamespace(settled=True), state=CatalogState())
     term = Term(
         Fence("c0", 1, 0), None, SimpleNamespace(generation=1, limits=Limits()), scheduler, lambda _: None
     )

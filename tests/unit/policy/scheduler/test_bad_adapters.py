@@ -7,8 +7,9 @@ from tests.support.policy.attaching import AttachingFleet
 from weightline.policy.agent.restarts import DOWN
 from weightline.policy.scheduler.attachments.trials import TRIAL_S
 from weightline.records import commands
-from weightline.records.loads import Step
+from weightline.records.loads import HOOK_FAILED, Step
 from weightline.records.machines import Duty
+from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Holding, Phase
 from weightline.records.starts import Start
 
@@ -137,3 +138,20 @@ def test_a_release_that_crashes_on_a_trusted_adapter_halts():
     fleet.scale("m:2", 1)
     fleet.run(200)
     assert fleet.catalog.deployments["chat"].halted and served.items() <= fleet.routed("sql").items()
+
+
+def test_a_server_that_is_stopped_over_another_hook_counts_against_no_adapter():
+    class RefusingFleet(AttachingFleet):
+        def _holding(self, start: Start) -> Holding:
+            held = super()._holding(start)
+            stopped = Reason(Code.NOT_READY, "the server was stopped over m:2", HOOK_FAILED)
+            return replace(held, reason=stopped) if self.breaks(start) else held
+
+    fleet = RefusingFleet(2)
+    fleet.scale("m:1", 2)
+    fleet.run(5)
+    fleet.attach("sql", "a:1")
+    fleet.run(3)
+    crash(fleet, fleet.running()[0].name)
+    fleet.run(4)
+    assert len(fleet.routed("sql")) == 2 and fleet.view("sql").reason is None

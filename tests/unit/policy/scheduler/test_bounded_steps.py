@@ -4,8 +4,11 @@ from collections import Counter
 
 import pytest
 
+from tests.support.policy.attaching import AttachingFleet
 from tests.support.policy.deployments import run_until
 from tests.support.policy.queueing import QueueFleet
+from weightline.policy.scheduler.attachments import controller
+from weightline.policy.scheduler.attachments.bindings import Bindings
 from weightline.policy.scheduler.deployments.rollout import Rollout
 from weightline.policy.scheduler.deployments.room import Room
 from weightline.records.starts import StartSpec
@@ -55,3 +58,16 @@ def test_a_roll_of_many_groups_takes_work_in_proportion_to_their_number(monkeypa
     fleet.deploy("big", StartSpec("b:1", machines=2), 200, max_unavailable=200)
     run_until(fleet, lambda: [each.spec.version for each in fleet.serving("big")] == ["b:1"] * 200, 30)
     assert max(looks.values()) < 20 * 400
+
+
+def test_a_new_leader_hears_of_the_attachments_in_turns(monkeypatch):
+    monkeypatch.setattr(controller, "LOADS_PER_STEP", 10, raising=False)
+    fleet = AttachingFleet(10)
+    fleet.scale("m:1", 10)
+    for number in range(5):
+        fleet.attach(f"lora-{number}", "a:1")
+    fleet.run(10)
+    looks = calls_by_step(fleet, monkeypatch, Bindings, "_follow")
+    fleet.fail_over()
+    fleet.run(3)
+    assert looks.total() == 50 and max(looks.values()) == 10

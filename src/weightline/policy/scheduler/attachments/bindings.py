@@ -164,6 +164,14 @@ class Bindings:
                 if start and start.attempt == held.attempt and held.phase in _SERVING:
                     self._hear(start, held, report.revision)
 
+    def unheard_and_settled(self, machine: Machine) -> int:
+        """How many loads a new leader has yet to look at there, if all seem as the catalog has them."""
+        report, bound = self._cache.report_of(machine), self._state.bound_on.get(machine.name, ())
+        if not (report and bound) or any(held.start_id in self._heard for held in report.holdings):
+            return 0
+        loads = [load.step for held in report.holdings for load in held.loads]
+        return len(loads) if len(bound) == len(loads) == loads.count(Step.LOADED) else 0
+
     def ended(self, start: Start) -> None:
         """A server that fails may count against an attachment, which could end them all."""
         heard = self._heard.pop(start.name, None)

@@ -29,6 +29,8 @@ from weightline.records.starts import Start, StartSpec, State
 
 WORK_PER_STEP = 1_000
 """Attachments and bindings looked at. A lost rack can concern thousands, and commits must go on."""
+LOADS_PER_STEP = 5_000
+"""Of those that a new leader hears of, with nothing amiss."""
 HANDOVER_S = 60.0
 """The longest that a replica's stop waits for others to load what it has."""
 SPARED_S = 5.0
@@ -43,6 +45,8 @@ class Attachments:
         self.on_handover: Callable[[Start], None] = lambda _: None
         """It is worth asking `may_stop` or `may_reload` again."""
         self._moves = Moves()
+        self._unreviewed: dict[str, None] = {}
+        self._loads_heard = 0
         self._due: dict[str, None] = {}
         self._open: defaultdict[Target, dict[str, None]] = defaultdict(dict)
         """The attachments that would take a further replica."""
@@ -69,7 +73,7 @@ class Attachments:
 
     @property
     def unfinished(self) -> bool:
-        return bool(self._due)
+        return bool(self._due or self._unreviewed)
 
     def lead(self) -> None:
         self._leading, self._moves = True, Moves()
@@ -81,6 +85,12 @@ class Attachments:
         self._leading = False
 
     def review(self, machine: Machine) -> None:
+        self._unreviewed.pop(machine.name, None)
+        if settled := self._bindings.unheard_and_settled(machine):
+            if self._loads_heard >= LOADS_PER_STEP:
+                self._unreviewed[machine.name] = None
+                return
+            self._loads_heard += settled
         self._bindings.review(machine)
         if machine.name in self._moves.unheard and self._cache.report_of(machine):
             self._moves.unheard.remove(machine.name)
@@ -172,6 +182,10 @@ class Attachments:
             self._even_out(self._grown.popitem()[0])
 
     def step(self) -> None:
+        while self._unreviewed and self._loads_heard < LOADS_PER_STEP:
+            if machine := self._state.machines.get(self._unreviewed.popitem()[0]):
+                self._cache.defects.attend("machine", machine.name, self.review, machine)
+        self._loads_heard = 0
         for name in self._bindings.group_hooks.next_in_line():
             if binding := self._state.bindings.get(name):
                 self._advance(binding.attachment)

@@ -93,7 +93,9 @@ class Trials:
             None,
             replace(server.spec, part=None),
         )
-        own = list(self._state.bindings_on[replica].values()) if why.code in CRASHES else []
+        # Its agent has not stopped it over a hook, and it was not taking another release.
+        has_crashed = why.code in CRASHES and why.cause != HOOK_FAILED and not server.is_loading
+        own = list(self._state.bindings_on[replica].values()) if has_crashed else []
         if not (is_new or in_hook or any(map(self._is_suspect, own))):
             self._watch(replica, [each for each in own if self._may_be_loaded(each)])
         loaded = [each for each in own if each not in in_hook and self._is_suspect(each)]
