@@ -31,7 +31,7 @@ class Leader:
     async def take_over(self) -> "Leader":
         catalog = SimpleNamespace(generation=1, format=2, limits=Limits(), shortage=None)
         clock = SimpleNamespace(now=self.now)
-        scheduler = SimpleNamespace(submit=self._apply, state=SimpleNamespace(versions={}))
+        scheduler = SimpleNamespace(submit=self._apply, state=SimpleNamespace(teams={}, versions={}))
         self._term = Term(Fence("c0", 1, 0), clock, catalog, scheduler, lambda _: None)
         self._term._history = await self.store.new_term(self.store.monotonic_s)
         return self
