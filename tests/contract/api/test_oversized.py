@@ -33,7 +33,7 @@ OWNER = Owner("team", "p", "u1")
 )
 async def test_a_part_that_is_too_large_is_refused_before_it_is_decided(command):
     catalog = SimpleNamespace(generation=1, limits=SimpleNamespace(quota_bytes=10**9), shortage=None)
-    scheduler = SimpleNamespace(state=SimpleNamespace(versions={}))
+    scheduler = SimpleNamespace(state=SimpleNamespace(versions={}, teams={}))
     term = Term(Fence("c0", 1, 0), Clock(), catalog, scheduler, lambda _: None)
     assert term._refusal_for_room(command, len(msgpack.encode(command))).code is Code.TOO_LARGE
 
@@ -42,7 +42,8 @@ async def test_a_commit_that_can_never_succeed_is_refused_and_ends_the_term(tmp_
     async with running_replicas(tmp_path, 1) as replicas:
         await replicas.write()
         catalog, answers = replicas.catalogs["c0"], {}
-        term = Term(catalog.fence, Clock(), catalog, SimpleNamespace(liveness=None), lambda _: None)
+        scheduler = SimpleNamespace(liveness=None, state=catalog.state)
+        term = Term(catalog.fence, Clock(), catalog, scheduler, lambda _: None)
         for key in ("small", "much larger"):
             submit = Submit(0, key, commands.StopStarts((key,)))
             term.submit(submit, lambda outcome, _, key=key: answers.update({key: outcome.refusal.code}))
