@@ -121,6 +121,11 @@ def outline(folder: Path) -> dict[str, set]:
     return found
 
 
+async def refuse(send, why: bytes) -> None:
+    await send({"type": "http.response.start", "status": 503, "headers": []})
+    await send({"type": "http.response.body", "body": why})
+
+
 class Health:
     """A middleware. vLLM's own /health looks only at a flag in this process, and so passes a hung engine."""
 
@@ -131,8 +136,7 @@ class Health:
 
     async def __call__(self, scope, receive, send) -> None:
         if scope.get("path") == "/health" and self.is_hung(scope["app"].state.engine_client):
-            await send({"type": "http.response.start", "status": 503, "headers": []})
-            await send({"type": "http.response.body", "body": b"the engine makes no progress"})
+            await refuse(send, b"the engine makes no progress")
         else:
             await self.app(scope, receive, send)
 
@@ -179,16 +183,28 @@ class Health:
 
 
 class Hooks:
-    """A middleware, by which it learns of vLLM's state and of the requests in flight."""
+    """A middleware, by which it learns of vLLM's state and of the requests in flight.
+
+    It holds new requests back during a reload. vLLM would check their model's name first, and then run them
+    on the weights of another name.
+    """
 
     def __init__(self, app) -> None:
         self.app = app
         self.bodies = {}
+        self.reload = None
+        """The latest. If it has failed, the weights are of no version."""
 
     async def __call__(self, scope, receive, send) -> None:
         if scope["type"] == "lifespan":
             self.state = scope["app"].state
             self.server = await asyncio.start_unix_server(self.answer, sock=listener)
+        if scope.get("method") != "POST":
+            return await self.app(scope, receive, send)
+        while self.reload and not self.reload.done():
+            await asyncio.wait([self.reload])
+        if self.reload and self.reload.exception():
+            return await refuse(send, b"a reload has failed, so this server is being replaced")
         pieces = self.bodies[task := asyncio.current_task()] = []
 
         async def receive_and_keep():
@@ -196,7 +212,7 @@ class Hooks:
             return message
 
         try:
-            await self.app(scope, receive_and_keep, send)
+            return await self.app(scope, receive_and_keep, send)
         finally:
             del self.bodies[task]
 
@@ -216,7 +232,12 @@ class Hooks:
         engine = self.state.engine_client
         if hindrance := next(filter(None, await engine.collective_rpc("hindrance_to_reload")), None):
             raise ValueError(f"vLLM may not reload {hindrance} rightly, so {version} needs a restart")
-        await self.drain([task for task, pieces in self.bodies.items() if any(pieces)])
+        self.reload = asyncio.create_task(self.change_weights(version, folder))
+        await self.reload
+
+    async def change_weights(self, version: str, folder: str) -> None:
+        engine = self.state.engine_client
+        await self.drain([*self.bodies])
         await engine.pause_generation(mode="abort", clear_cache=True)
         point_at(folder)
         if missed := sorted(set().union(*await engine.collective_rpc("reload_and_list_missed"))):
@@ -321,8 +342,10 @@ class Proving:
             return "the server was started without --enable-lora", []
         try:
             loader = self.model_runner.lora_manager
-            modules = loader._load_adapter(LoRARequest("examined", 1, folder)).loras
-            widths = widths_of_layers(loader._adapter_manager)
+            adapter = loader._load_adapter(LoRARequest("examined", 1, folder))
+            modules, widths = adapter.loras, widths_of_layers(loader._adapter_manager)
+            for name, head in adapter.modules_to_save.items():
+                check_finite(name, head.weight, head.bias)
             for name in sorted(modules.keys() & widths.keys()):
                 check_module(name, modules[name], widths[name], self.model_config.get_hidden_size())
             check_saved_tables(Path(folder), self.get_model())
@@ -393,13 +416,17 @@ def widths_of_layers(manager) -> dict[str, tuple[int | None, int | None]]:
     return found
 
 
+def check_finite(name: str, *tensors) -> None:
+    if not all(each is None or each.isfinite().all() for each in tensors):
+        raise ValueError(f"{name} has values that are not finite")
+
+
 def check_module(name: str, module, widths: tuple[int | None, int | None], hidden_size: int) -> None:
     """vLLM pads a tensor that is too small, and several workers each take their share of a larger one."""
     a, b = module.lora_a, module.lora_b
     if a is None or b is None:
         raise ValueError(f"{name} has only one of lora_A and lora_B")
-    if not (a.isfinite().all() and b.isfinite().all()):
-        raise ValueError(f"{name} has values that are not finite")
+    check_finite(name, a, b)
     inputs, outputs = widths
     shapes, wanted = ((*a.shape,), (*b.shape,)), ((module.rank, inputs), (outputs or len(b), module.rank))
     if inputs and shapes != wanted:

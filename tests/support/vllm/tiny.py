@@ -35,6 +35,7 @@ def _model(folder: str, seed: int, kind: str, **more: object) -> None:
     sizes |= {"bos_token_id": 1, "eos_token_id": 2, "pad_token_id": 0, "initializer_range": 0.2}
     sizes |= {} if kind in ("gpt2", "bert") else {"num_key_value_heads": 1}
     maker = transformers.AutoModel if kind == "bert" else transformers.AutoModelForCausalLM
+    maker = transformers.AutoModelForSequenceClassification if "num_labels" in more else maker
     made = maker.from_config(transformers.AutoConfig.for_model(kind, **sizes, **more))
     if kind == "gemma2":  # It scales its tied embeddings up, and would only repeat the last word.
         made.get_input_embeddings().weight.data /= 20
@@ -73,6 +74,16 @@ def _adapter(name: str) -> None:
     (folder / "adapter_config.json").write_text(json.dumps(config))
 
 
+def _adapter_with_a_head(name: str, value: float) -> None:
+    folder = shutil.copytree("narrow-1", Path(f"{name}-1"))
+    tensors = {"base_model.model.score.weight": torch.full((2, WIDTH), value)}
+    for half, shape in ("A", (RANK, WIDTH)), ("B", (WIDTH, RANK)):
+        tensors |= {f"base_model.model.{module}.lora_{half}.weight": torch.randn(shape) for module in OUTPUT}
+    save_file(tensors, folder / "adapter_model.safetensors")
+    config = json.loads((folder / "adapter_config.json").read_text()) | {"modules_to_save": ["score"]}
+    (folder / "adapter_config.json").write_text(json.dumps(config))
+
+
 if __name__ == "__main__":
     import tokenizers
     import torch
@@ -94,3 +105,6 @@ if __name__ == "__main__":
         _adapter(each)
     shutil.copytree("retrained-1", "pickled-1", ignore=shutil.ignore_patterns("*.safetensors"))
     torch.save(load_file("retrained-1/adapter_model.safetensors"), "pickled-1/adapter_model.bin")
+    _model("classifier-1", 1, "llama", num_labels=2)
+    _adapter_with_a_head("headed", 0.5)
+    _adapter_with_a_head("diverged", torch.nan)

@@ -114,6 +114,13 @@ def test_an_adapter_is_applied_whole_and_to_its_own_requests_or_refused(client: 
     assert [replica.id for replica in client.endpoints("chat")] == [start.id]
 
 
+def test_an_adapter_whose_classification_head_is_not_finite_is_refused(client: Client) -> None:
+    served(client, "classifier:1")
+    client.wait_for_attachment("chat", client.attach("chat", "sound", "headed:1"), READY_S)
+    with pytest.raises(WeightlineError, match="score has values that are not finite"):
+        client.wait_for_attachment("chat", client.attach("chat", "broken", "diverged:1"), READY_S)
+
+
 def test_no_server_keeps_an_adapter_through_a_reload_that_it_does_not_fit(client: Client) -> None:
     first = served(client, "llama:1")
     client.wait_for_attachment("chat", client.attach("chat", "tuned", "whole:1"), READY_S)
