@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec import json
 from msgspec.structs import replace
 
 from tests.support.agent.confined import home, shell
@@ -15,6 +16,7 @@ from tests.support.servers import engine
 from weightline.agent.launcher import keeper_handle
 from weightline.agent.launcher.direct_reads import can_hold
 from weightline.agent.launcher.keeper_record import MODELS
+from weightline.agent.launcher.launch_specs import Launched
 from weightline.agent.launcher.processes import RECORD_VARIABLE
 from weightline.agent.launcher.runtimes import load_runtimes
 from weightline.common.chunks import digest_of, hash_chunks
@@ -264,6 +266,12 @@ async def test_a_number_that_json_lacks_reaches_the_hook_of_an_adopted_server(ho
     async with launcher(home, runtimes) as agent:
         await agent.move(start, ATTACH)
         await logged(agent, start, "inf\n")
+
+
+def test_a_server_whose_recorded_hooks_cannot_be_read_is_adopted_without_them():
+    launched = Launched(QUEUED, 15000, None, False, 60.0, 1000)
+    record = json.decode(json.encode(launched)) | {"hooks": {"hooks": {"on_attach": {"command": [None]}}}}
+    assert Launched.decode(json.encode(record)) == launched
 
 
 async def test_a_keeper_needs_nothing_of_its_installation_once_its_server_runs(home, monkeypatch):

@@ -67,6 +67,19 @@ def test_a_guest_gives_up_what_a_trusted_site_has_proved_and_keeps_what_the_orig
         eventually(is_forgotten)
 
 
+def test_a_guests_silent_machine_is_not_forgotten_while_the_origin_has_unseen_rot(up):
+    lab = up(sites=SITES[::2], machines=1, controllers=1)
+    await_state(lab, "g", "a", "reachable")
+    publish(lab, "m:1", MODEL_BYTES, allow_guest="g", warm=0)
+    with lab.client("g") as guest:
+        (machine,) = machines_of(lab, "g")
+        lab.fault("pause", machine)
+        eventually(lambda: guest.get_machine(machine).state == "silent")
+        guest.warm("m:1", 1)
+        flip_byte(max(OriginDisk(lab.layout.disk("origin")).weights(), key=os.path.getsize))
+        eventually(lambda: "may have fetched" in refusal_of(guest.manage, "forget", machine).message)
+
+
 @pytest.mark.parametrize(("is_away", "has_records"), [(False, True), (True, True), (True, False)])
 def test_a_purged_copy_stays_while_it_has_the_last_of_another_sites_files(up, tmp_path, is_away, has_records):
     lab = up(sites=SITES[:2], machines=1, controllers=1)
