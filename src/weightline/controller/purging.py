@@ -1,7 +1,7 @@
 """Retiring and purging a version, in every site, and deleting its files unless a cluster still has it."""
 
 from collections.abc import Callable, Collection, Mapping, Sequence
-from contextlib import AbstractAsyncContextManager, nullcontext
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
 from itertools import compress
 from typing import TYPE_CHECKING
@@ -96,7 +96,9 @@ async def withdraw(
             require_retired(_saved(core, name))
             if not (name in state.rulings and state.rulings[name].binding):
                 await retire(core, name, force=False)
-            consenting = await core.consents.to_purge(name, by_rule=unattended)
+            is_repeat = name in state.rulings and state.rulings[name].purged and not unattended
+            with suppress(*[WeightlineError] * is_repeat):
+                consenting = await core.consents.to_purge(name, by_rule=unattended)
     await core.submit(PurgeVersion(name, everywhere, force and everywhere, unattended), key)
     if not _saved(core, name).purged:
         raise WeightlineError(Code.CONFLICT, f"{name} was published again meanwhile")

@@ -30,7 +30,7 @@ class RestorePlan(NamedTuple):
     """They are to hold on top of it."""
     lost_keys: Keys | None = None
     may_lack_facts: bool = False
-    """The origin is away, and this controller's folder may be an old copy, since it has no catalog."""
+    """The origin is away, and this controller may have missed facts, since it has no catalog with them all."""
 
 
 async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> RestorePlan:
@@ -86,7 +86,8 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
     interim = frozenset({facts.cluster} - {cluster, ""})
     facts = replace(facts, cluster=cluster, claimants=facts.claimants | interim)
     facts = facts.merged(lists.get(cluster, Lasting()))
-    may_lack_facts = not (has_read_facts or core.replica.describe().generation)
+    is_up_to_date = core.catalog.loaded and not core.catalog.state.deleted_deployments.awaits_facts
+    may_lack_facts = not (has_read_facts or is_up_to_date)
     return RestorePlan(versions, facts.merged(Lasting(predecessors=info.predecessors)), None, may_lack_facts)
 
 

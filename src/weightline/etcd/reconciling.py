@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from weightline.etcd.lasting import Lasting
-from weightline.etcd.restored_deployments import detached_among, restored_deployments
+from weightline.etcd.restored_deployments import detached_among, doubted_among, restored_deployments
 from weightline.policy.sites import membership
 from weightline.policy.sites.quorum import scopes_of
 from weightline.policy.state import CatalogState
@@ -98,6 +98,7 @@ def reconcile(
     awaits_facts = may_lack_facts or state.deleted_deployments.awaits_facts
     detached = detached_among(state, facts.detached)
     yield from (Deletion(Attachment, name) for name in sorted(detached))
+    yield from (each for each in doubted_among(state, facts.settings) if each.name not in detached)
     for binding in state.bindings.values():
         if awaits_facts or binding.version in facts.retired or binding.attachment in detached:
             # It would order a load, although it may have been detached. A server that has it will say so.

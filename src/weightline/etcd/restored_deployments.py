@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from weightline.etcd.lasting import Detached, Lasting, Setting, latest_detaches, release_digest
 from weightline.policy.scheduler.deletions import DELETIONS_KEPT
-from weightline.policy.scheduler.deployments.recalling import news_in, with_recalled
+from weightline.policy.scheduler.deployments.recalling import as_recalled, news_in, with_recalled
 from weightline.policy.state import CatalogState
+from weightline.records.attachments import Attachment, Target
 from weightline.records.commands import RecallDeployments
 from weightline.records.deployments import DeletedDeployments, Deployment
 
@@ -18,7 +19,8 @@ def restored_deployments(
 ) -> Iterator[Deployment | DeletedDeployments]:
     recall = _recall(state, facts.settings, facts.detached)
     for name, deployment in state.deployments.items():
-        yield deployment.as_restored(now, recall.changed.get(name) or recall.deleted.get(name, ()))
+        restored = deployment.as_restored(now, recall.changed.get(name) or recall.deleted.get(name, ()))
+        yield as_recalled(restored, recall)
     yield replace(with_recalled(state, recall), restored=True, unknown_since=now, awaits_facts=awaits_facts)
 
 
@@ -28,6 +30,13 @@ def detached_among(state: CatalogState, detached: Mapping[str, Detached]) -> set
     return {
         name for name, fact in detached.items() if name in known and known[name].revision <= fact.revision
     }
+
+
+def doubted_among(state: CatalogState, settings: Mapping[str, Setting]) -> Iterator[Attachment]:
+    """Those of deployments that may have been made anew, although no id shows it."""
+    for name, each in state.deployments.items():
+        if not each.id and name in settings and settings[name].digest != release_digest(each):
+            yield from (replace(asked, in_doubt=True) for asked in state.attached_to(Target(name)))
 
 
 def late_recalls(state: CatalogState, facts: Lasting, generation: int) -> Iterator[RecallDeployments]:

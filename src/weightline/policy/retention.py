@@ -1,6 +1,6 @@
 """What a rule of `retain` lets go: the tags before the last few, unless some site needs them."""
 
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -87,7 +87,8 @@ def is_to_be_purged(state: CatalogState, version: Version) -> bool:
     name = version.name.rpartition(":")[0]
     if not (rule := state.retention.get(name)) or not rule.last or rule.used_within_s:
         return False
-    tags = filter(None, map(state.versions.get, state.tags.get(name, ())))
+    known = filter(None, map(state.versions.get, state.tags.get(name, ())))
+    tags = (each for each in known if not each.taken_in_at or each.claimant.site in state.sites)
     return sum(not each.retired and _age(each)[1] > _age(version)[0] for each in tags) >= rule.last
 
 
@@ -133,11 +134,18 @@ def judge(rule: Retention, by_site: Mapping[str, list[Tag]]) -> dict[str, str]:
         if tag.republished and tag.age:
             # Of two sites' publishes, either may be the one that was meant.
             ages[tag.name] = max(tag.age[0], ages[tag.name][0]), ages[tag.name][1]
-    usable = sorted(earliest for name, (_, earliest) in ages.items() if name not in unfit)
-    bound = usable[-rule.last] if len(usable) >= rule.last else 0.0
+
+    def first_kept(names: Set[str]) -> float:
+        places = sorted(ages[name][1] for name in names - unfit)
+        return places[-rule.last] if len(places) >= rule.last else 0.0
+
+    # Any read takes a neighbour's tag in, so only those that this fleet has published displace others.
+    bound = first_kept(published := {tag.name for tag in every if tag.age and not tag.taken_in})
+    doubtful = (ages.keys() - published) | {name for name, age in ages.items() if age[0] > age[1] > 0}
     older = {name for name in ages if ages[name][0] < bound} | {tag.name for tag in every if tag.let_go}
+    bound = first_kept(ages.keys())
     for tag in every:
-        if (tag.taken_in or tag.republished) and tag.name not in older and ages[tag.name][1] < bound:
+        if tag.name in doubtful and tag.name not in older and ages[tag.name][1] < bound:
             older.add(tag.name)
             reasons.setdefault(tag.name, ORDER_UNKNOWN)
     return {

@@ -56,6 +56,8 @@ class Attachment(Data, tag="attachment"):
     """How often its servers have crashed while it was trusted. Those that had it together count once."""
     watched_until: float = 0.0
     """Until then, one more such crash makes it a suspect."""
+    in_doubt: bool = False
+    """It is a backup's, whose deployment has no id to show that today's of that name is the same."""
 
     def is_suspect(self, now: float) -> bool:
         """Whether there are grounds to think that it ends servers."""

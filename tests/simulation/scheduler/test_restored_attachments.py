@@ -5,6 +5,7 @@ import pytest
 from tests.support.simulation.restores import Restores
 from weightline.etcd.restored_deployments import late_recalls
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.deployments import desired
 from weightline.records import commands
 from weightline.records.attachments import Target
 
@@ -221,3 +222,28 @@ def test_a_namesake_gets_none_of_the_deleted_deployments(old_agents):
     fleet.cut = set()
     fleet.run(30)
     assert hooks(fleet) == before and len(fleet.servers().keys() & started.keys()) == 4
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+@pytest.mark.parametrize("is_made_anew", [False, True])
+def test_a_running_namesake_keeps_its_own_and_gets_none_of_the_backups(
+    old_agents, has_ids, is_made_anew, monkeypatch
+):
+    with monkeypatch.context() as patch:
+        if not has_ids:
+            patch.setattr(desired, "new_id", lambda _: ())
+        fleet = serving(old_agents)
+        attach(fleet, "sql:1")
+        backup = fleet.back_up()
+        if is_made_anew:
+            fleet.submit(commands.DeleteDeployment("chat"))
+            fleet.run(5)
+        fleet.change(version="a:2", replicas=3, drain_s=0)
+        assert fleet.submit(commands.Attach(CHAT, "own", "sql:2")) is None
+        fleet.run(15)
+    before = hooks(fleet)
+    fleet.restore(backup)
+    fleet.run(20)
+    fleet.change(version="a:2", replicas=3)
+    assert hooks(fleet) == before
+    assert {each.alias for each in fleet.catalog.attached_to(CHAT)} == {"own", *["sql"] * (not is_made_anew)}

@@ -134,7 +134,7 @@ class FoundingReplica(IdleReplica):
             level=LEVEL,
             checks_copy=True,
         )
-        self._cluster = cluster
+        self._cluster, self.generation_elsewhere = cluster, 0
 
     @property
     def lost_disks(self) -> tuple[str, ...]:

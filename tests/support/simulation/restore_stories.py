@@ -6,7 +6,7 @@ import pytest
 
 from tests.support.simulation import fleet_stories
 from tests.support.simulation.asking_stories import _ask, _sites, _states, _stop
-from tests.support.simulation.fleet_stories import Story, _lose_everything, _view
+from tests.support.simulation.fleet_stories import Story, _cause_of, _lose_everything, _view
 from tests.support.simulation.names import SharedNames
 from weightline.controller.api import deployments, stops
 from weightline.controller.api.paging import PageQuery
@@ -125,3 +125,44 @@ async def a_release_that_is_known_to_be_outdated_is_not_read(world: SharedNames)
     process.resume()
     await asyncio.sleep(8)
     assert (await a.call(lambda api: deployments.get_deployment(api, "d"))).gpus == 0
+
+
+@story
+async def the_origin_is_still_awaited_after_a_second_restore(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    backup = await a.back_up()
+    await a.confirm(commands.RetireVersion("m:1"))
+    world.fleet.cut("a")
+    a.lose_disks(a.controllers)
+    for _ in range(2):
+        await asyncio.sleep(5)
+        await a.restore(backup)
+    await asyncio.sleep(10)
+    assert await _cause_of(_ask(a, 1, anywhere=False)) == "recovering_retirements"
+
+
+@story
+async def the_origin_is_awaited_after_the_loss_of_most_disks_is_accepted(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    world.fleet.cut("a")
+    a.lose_disks(a.controllers)
+    await asyncio.sleep(1)
+    await a.accept_loss()
+    await asyncio.sleep(10)
+    assert a.state.deleted_deployments.awaits_facts
+
+
+@story
+async def a_start_on_a_late_machine_that_the_backup_lacks_is_not_given_up(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    await b.submit(commands.SetDuty(("m0",), Duty.CORDONED))
+    backup = await b.back_up()
+    await b.add_machine()
+    await asyncio.sleep(10)
+    ids = await _ask(a, 1, "b")
+    assert await _states(a, ids) == ["running"]
+    (process := b.machines[1].process).paused = True
+    await _lose_everything(b, backup)
+    await asyncio.sleep(90)
+    process.resume()
+    assert await _states(a, ids, after_s=30) == ["running"]

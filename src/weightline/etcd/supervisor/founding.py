@@ -54,7 +54,14 @@ async def found(
         lasting = lasting.merged(Lasting(header.cluster, predecessors=header.predecessors))
         header = replace(header, predecessors=lasting.predecessors)
         lost_keys = restoration.lost_keys if restoration else None
-        may_lack_facts = bool(restoration and restoration.may_lack_facts) and header.format >= LEVEL
+        holders = sum(
+            news.generation >= header.generation > 0 for news in rejoin.recent(monotonic()).values()
+        )
+        is_behind = (
+            2 * holders <= len(header.membership.members) or rejoin.generation_elsewhere > header.generation
+        )
+        may_lack_facts = restoration.may_lack_facts if restoration else is_behind or not holders
+        may_lack_facts &= header.format >= LEVEL
         changes = reconcile(await _read(etcd, lasting), lasting, lost_keys, time(), may_lack_facts)
         # For a large fleet it takes a second, in which the other replicas must go on hearing this one.
         await _write(etcd, await asyncio.to_thread(list, map(codec.write_of, changes)))

@@ -6,14 +6,13 @@ from contextlib import suppress
 
 from weightline.controller.api.render import Renderer
 from weightline.controller.core import Core
+from weightline.policy.scheduler.machines import is_only_enrolled
 from weightline.records.anywhere import Offer
 from weightline.records.commands import BuryStarts, CreateStarts
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import EndedStart, Start, StartSpec, State
 
 READ_BATCH = 500
-AWAIT_MACHINES_S = 60.0
-"""After a restore, a start is not given up for this long while a machine that might run it is unheard."""
 
 _LOST = Reason(
     Code.MACHINE_DEAD, "its site's catalog was restored, and no machine there runs it", "site_restored"
@@ -94,8 +93,11 @@ class OwnSite:
             return True
         core, reports = self.core, self.core.telemetry.reports
         waited_s = core.monotonic() - self._missed_at.setdefault(self._catalog.generation, core.monotonic())
-        unheard = any(not each.dead and each.name not in reports for each in self._state.machines.values())
-        if (unheard or self._catalog.recovering) and waited_s < AWAIT_MACHINES_S:
+        state = self._state
+        awaited = [name for name, each in state.machines.items() if not each.dead]
+        awaited += (name for name in state.enrolments if is_only_enrolled(state, name))
+        may_lack_machines = self._catalog.recovering or state.deleted_deployments.awaits_facts
+        if (may_lack_machines or not reports.keys() >= {*awaited}) and waited_s < core.config.dead_after_s:
             return False
         # The scheduler is about to adopt these.
         held = {holding.start_id for report in reports.values() for holding in report.holdings}

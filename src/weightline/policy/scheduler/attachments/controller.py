@@ -109,7 +109,7 @@ class Attachments:
         if known is None or known.version != command.version:
             known = Attachment(name, target, alias, command.version, self._bindings.next_serial())
         # Asking again tries again at once.
-        known = replace(known, revision=cache.stamp())
+        known = replace(known, revision=cache.stamp(), in_doubt=False)
         cache.write(replace(known, replicas=command.replicas, kills=0, crashes=0, reason=None, adopted=False))
         for binding in list(self._state.bindings_of.get(name, {}).values()):
             if binding.stage is Stage.FAILED:
@@ -208,6 +208,8 @@ class Attachments:
 
     def _make_pass(self, name: str) -> None:
         state, wish = self._state, self._state.attachment(name)
+        if wish and wish.in_doubt:
+            wish = self._looked_for(wish)
         if wish is None and name in state.attachments:
             self._cache.write(Deletion(Attachment, name))
         for binding in list(state.bindings_of.get(name, {}).values()):
@@ -217,7 +219,9 @@ class Attachments:
                 self._bindings.end_drain(binding)
             elif wish is None:
                 self._bindings.release(binding)
-        if wish:
+        if wish and wish.in_doubt:
+            self._asks_at_s[name] = self._cache.working_s + 1
+        elif wish:
             self._bindings.trials.review(wish)
             spreading = Spreading(self._cache, self._bindings, self._moves, wish)
             if spreading.advance(may_try=name not in self._tries_at_s):
@@ -226,6 +230,21 @@ class Attachments:
                 self._open[wish.target][name] = None
             if spreading.has_spared:
                 self._asks_at_s[name] = self._cache.working_s + SPARED_S
+
+    def _looked_for(self, wish: Attachment) -> Attachment | None:
+        """It is given up if today's replicas are found, and none has it."""
+        deployment, replicas = self._state.deployments[wish.target.name], self._state.replicas_of(wish.target)
+        found = [each for each in replicas if each.is_serving]
+        if deployment.unknown_since or not all(map(self._bindings.knows_loads_of, found)):
+            return wish
+        is_had = any(
+            each.start in self._state.starts for each in self._state.bindings_of.get(wish.name, {}).values()
+        )
+        if found and not is_had:
+            return None
+        if is_had or not deployment.stale:
+            self._cache.write(wish := replace(wish, in_doubt=False))
+        return wish
 
     def _close(self, wish: Attachment) -> None:
         self._open[wish.target].pop(wish.name, None)

@@ -26,7 +26,7 @@ def copy_wish(cache: SchedulerCache, starts: Starts, wish: Wish) -> None:
         # A version that was named since may have been retired by force.
         with suppress(WeightlineError):
             before, known = known, _merged(cache, starts, known, wish)
-            if before.id < wish.id:
+            if before.id < wish.id or (before.restored and _succeeds_another(cache, wish)):
                 _give_up_namesake(cache, starts, before, wish.id)
     cache.write(known)
 
@@ -38,6 +38,11 @@ def count_replica(cache: SchedulerCache, name: str, held: Holding) -> None:
     )
     if known.adopted and "replicas" not in known.named:
         cache.write(replace(known, replicas=known.replicas + 1, updated_at=cache.now))
+
+
+def _succeeds_another(cache: SchedulerCache, wish: Wish) -> bool:
+    stone = cache.state.deleted_deployments.tombstones.get(wish.name)
+    return bool(wish.id and stone and stone.at == wish.id)
 
 
 def _give_up_namesake(cache: SchedulerCache, starts: Starts, earlier: Deployment, by: Stamp) -> None:

@@ -9,7 +9,7 @@ from weightline.policy.state import CatalogState
 from weightline.records.attachments import Attachment
 from weightline.records.catalog import Change, Deletion
 from weightline.records.commands import RecallDeployments
-from weightline.records.deployments import DeletedDeployments, Tombstone
+from weightline.records.deployments import DeletedDeployments, Deployment, Tombstone
 
 
 def news_in(state: CatalogState, recall: RecallDeployments) -> Iterator[Change]:
@@ -17,13 +17,19 @@ def news_in(state: CatalogState, recall: RecallDeployments) -> Iterator[Change]:
     for name, at in (recall.deleted | recall.changed).items():
         known = state.deployments.get(name)
         if known and "version" not in known.named and max(known.basis, known.copied) < at:
-            yield replace(known, restored=True, stale=True, basis=at)
+            yield as_recalled(replace(known, restored=True, stale=True, basis=at), recall)
     for name, revision in recall.detached.items():
         # One that is made up from its servers has no revision of its own.
         if (asked := state.attachments.get(name)) and asked.revision <= revision and not asked.adopted:
             yield Deletion(Attachment, name)
     if (unrecorded := with_recalled(state, recall)) != state.deleted_deployments:
         yield unrecorded
+
+
+def as_recalled(known: Deployment, recall: RecallDeployments) -> Deployment:
+    """One that was deleted and made anew takes its successor's id, which voids its attachments."""
+    is_succeeded = known.name in recall.changed and known.name in recall.deleted
+    return replace(known, id=recall.deleted[known.name]) if is_succeeded else known
 
 
 def with_recalled(state: CatalogState, recall: RecallDeployments) -> DeletedDeployments:
