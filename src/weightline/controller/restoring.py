@@ -30,7 +30,7 @@ class RestorePlan(NamedTuple):
     """They are to hold on top of it."""
     lost_keys: Keys | None = None
     may_lack_facts: bool = False
-    """The origin is away, and this controller may have missed facts, since it has no catalog with them all."""
+    """The origin is away, and this controller has no open catalog with every fact."""
 
 
 async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> RestorePlan:

@@ -175,6 +175,24 @@ async def a_fleet_orders_a_neighbours_tags_by_its_own_publishes(world: SharedNam
     assert _purged_in(b) == ["m:b"]
 
 
+async def a_neighbours_tag_that_is_only_read_displaces_none(world: SharedNames) -> None:
+    a, _ = await _pair(world)
+    await _retain(a, 1)
+    await _save(world, await _cluster(world, "staging"), "m:2")
+    await a.insist(lambda core: core.names.make_known(["m:2"]))
+    await asyncio.sleep(QUIET_S)
+    assert "m:2" in a.state.versions and _purged_in(a) == []
+
+
+async def a_purge_can_be_repeated_while_a_site_is_away(world: SharedNames) -> None:
+    a, _ = await _pair(world)
+    await _purge(a, "m:1")
+    world.fleet.cut("b")
+    await asyncio.sleep(QUIET_S)
+    again = await a.call(lambda api: versions.purge_version(api, "m:1", versions.ForceQuery(), None))
+    assert again.unheard == ("b",)
+
+
 async def publishing_a_tag_again_in_another_site_does_not_move_it(world: SharedNames) -> None:
     a, b = await _pair(world)
     await _save(world, a, "m:2")
@@ -280,6 +298,8 @@ PURGES: dict[str, Story] = {
         a_restore_keeps_the_order_in_which_a_neighbours_tags_were_published,
         tags_whose_order_is_lost_stay_until_a_later_one_is_saved,
         a_fleet_orders_a_neighbours_tags_by_its_own_publishes,
+        a_neighbours_tag_that_is_only_read_displaces_none,
+        a_purge_can_be_repeated_while_a_site_is_away,
         publishing_a_tag_again_in_another_site_does_not_move_it,
         a_fleets_purge_does_not_follow_a_site_into_another_fleet,
         a_founder_that_returns_under_another_name_no_longer_retires_for_all,
