@@ -14,6 +14,7 @@ from weightline.sites.forwarded_calls import Piece
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="it filters its answer by all teams' names")
 async def test_it_does_not_learn_the_names_of_other_teams(monkeypatch):
     api = Mock(catch_up=AsyncMock(), remotes=AsyncMock())
+    api.core.sites.me = Site("a", own=True)
     api.state.sites = {"g": Site("g", guest=True)}
     api.state.teams = {name: Team(name) for name in ("ml", "skunkworks")}
     api.principals.require.return_value = Principal("read", "reader", "ml")
