@@ -1,4 +1,4 @@
-"""A purge takes nothing from a fleet or a cluster that has not asked for it."""
+"""A restore undoes nothing that a machine, another site or the origin remembers."""
 
 import subprocess
 import sys
@@ -7,8 +7,14 @@ import pytest
 
 from tests.support.simulation.restore_stories import STORIES
 
+OPEN = {
+    "a_forgotten_machine_stays_out_after_a_power_cut_too": pytest.mark.xfail(
+        strict=True, reason="agents keep the signed revocations only in memory"
+    )
+}
 
-@pytest.mark.parametrize("story", STORIES)
+
+@pytest.mark.parametrize("story", [pytest.param(name, marks=OPEN.get(name, ())) for name in STORIES])
 def test_the_story_ends_well(story):
     program = f"from tests.support.simulation.restore_stories import tell; tell({story!r})"
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)

@@ -68,8 +68,7 @@ async def a_removed_guest_calls_no_saved_version_unknown(world: SharedNames) -> 
     assert refusal.value.reason.code is Code.FORBIDDEN
 
 
-@story
-async def machines_tell_old_folders_which_of_them_was_forgotten(world: SharedNames) -> None:
+async def _forget_and_restore(world: SharedNames, do_agents_restart: bool) -> None:
     (a,) = await _sites(world, "a")
     await a.add_machine()
     await asyncio.sleep(10)
@@ -81,12 +80,25 @@ async def machines_tell_old_folders_which_of_them_was_forgotten(world: SharedNam
     await asyncio.sleep(5)
     world.fleet.cut("a")
     a.lose_disks(a.controllers)
-    process.resume()
+    if do_agents_restart:
+        await a.lose_power(1)
+    else:
+        process.resume()
     await asyncio.sleep(1)
     await a.restore(backup)
     await asyncio.sleep(30)
     assert a.state.deleted_deployments.awaits_facts
     assert a.state.enrolments["m1"].revoked == (key,) and list(a.state.machines) == ["m0"]
+
+
+@story
+async def machines_tell_old_folders_which_of_them_was_forgotten(world: SharedNames) -> None:
+    await _forget_and_restore(world, do_agents_restart=False)
+
+
+@story
+async def a_forgotten_machine_stays_out_after_a_power_cut_too(world: SharedNames) -> None:
+    await _forget_and_restore(world, do_agents_restart=True)
 
 
 @story
