@@ -572,7 +572,7 @@ class Store:
         if attempt := self._attempts.get(manifest.version):
             attempt.disk_failures, attempt.lack, attempt.freed = 0, None, Room()
             if is_backing(manifest.version) and not attempt.has_failed:
-                text = f"cannot write the kept {backed_by(manifest.version)} to the disk: {reason.message}"
+                text = f"cannot write {backed_by(manifest.version)} to the disk: {reason.message}"
                 self._actions_due.add(Note(text, alarming=True))
             attempt.awaited_since, attempt.has_failed = inf, True
         work = CopyWork(manifest.version, Phase.WAITING, 0, manifest.bytes, reason=reason)
