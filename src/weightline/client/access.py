@@ -43,12 +43,13 @@ class Access:
         secret = self._file or token
         self._read: Callable[[], ClusterFile] = lambda: ClusterFile(urls, _token_of(secret), ca_file)
         self._complaint = ""
-        self._reach = self._renewed(None)
+        self._reach = self._proven = self._renewed(None)
+        """The settings in use, and the first ones or the latest under which a controller has answered."""
 
     def follow(self, file: Path, cluster: ClusterFile) -> None:
         """From now on everything comes from this cluster file, which was just read as `cluster`."""
         ca_file = self._reach.cluster.ca_file
-        self._reach = replace(
+        self._reach = self._proven = replace(
             self._reach, cluster=structs.replace(cluster, ca_file=ca_file), stamps=(None, None)
         )
         self._file, self._read = file, lambda: ClusterFile.load(file)
@@ -59,12 +60,22 @@ class Access:
         stamps = _stamp(self._file), _stamp(reach.cluster.ca_file)
         if stamps == reach.stamps or (self._file and stamps[0] is None):
             return reach
+        if reach.controllers.has_answered:
+            self._proven = reach
         try:
-            self._reach, self._complaint = self._renewed(reach), ""
+            renewed = self._renewed(reach)
+            # Another cluster's files may arrive one at a time, so each step shares something with the last.
+            if not _is_same_cluster(self._proven, renewed):
+                # The stamps spare each later call a new look at the same files.
+                self._reach = replace(self._proven, stamps=renewed.stamps)
+                raise WeightlineError(Code.BAD_CONFIG, f"{self._file} now describes another cluster")
+            self._reach, self._complaint = renewed, ""
         except WeightlineError as error:
             if self._complaint != str(error):
                 log.warning("The client keeps its last settings: %s", error)
             self._complaint = str(error)
+        if self._reach.controllers is not reach.controllers:
+            reach.controllers.close()
         return self._reach
 
     def close(self) -> None:
@@ -81,20 +92,15 @@ class Access:
             authorities = last.authorities if last and is_kept else frozenset()
         if last and (cluster.api, authorities) == (last.cluster.api, last.authorities):
             return Reach(cluster, authorities, last.controllers, headers, stamps)
-        if last and not _is_same_cluster(last, cluster, authorities):
-            raise WeightlineError(Code.BAD_CONFIG, f"{self._file} now describes another cluster")
-        reach = Reach(cluster, authorities, Controllers(cluster.api, cluster.ca_file), headers, stamps)
-        if last:
-            last.controllers.close()
-        return reach
+        return Reach(cluster, authorities, Controllers(cluster.api, cluster.ca_file), headers, stamps)
 
 
-def _is_same_cluster(last: Reach, cluster: ClusterFile, authorities: frozenset[bytes]) -> bool:
+def _is_same_cluster(last: Reach, now: Reach) -> bool:
     """No runbook changes all three at once, and a program must not carry its work over to another cluster."""
     return bool(
-        {*cluster.api} & {*last.cluster.api}
-        or authorities & last.authorities
-        or cluster.token == last.cluster.token
+        {*now.cluster.api} & {*last.cluster.api}
+        or now.authorities & last.authorities
+        or now.cluster.token == last.cluster.token
     )
 
 

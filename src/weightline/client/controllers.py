@@ -172,6 +172,7 @@ class Controllers:
         self._all = [Controller(url, tls if each else None) for url, each in zip(urls, secure, strict=True)]
         self._preferred = random.randrange(len(urls))
         self._last_delay_s = 0.0
+        self.has_answered = False
 
     def close(self) -> None:
         for controller in self._all:
@@ -199,6 +200,7 @@ class Controllers:
             self.avoid(order[0])
             raise
         self._preferred, self._last_delay_s = self._all.index(answer.controller), answer.delay_s
+        self.has_answered = True
         if answer.error:
             raise answer.error
         return answer

@@ -129,6 +129,30 @@ def test_it_does_not_move_to_another_cluster(files, caplog):
     assert caplog.text.count("now describes another cluster") == 1
 
 
+@pytest.mark.parametrize("order", [1, -1])
+def test_nor_if_the_other_clusters_files_arrive_one_after_the_other(files, order):
+    files.describe(server := files.controller(files.old))
+    client, other = files.client(), files.controller(files.new)
+    first, second = [lambda: files.trust(files.new), lambda: files.describe(other, "new")][::order]
+    first()
+    with pytest.raises(WeightlineError, match="is not trusted"):
+        ask(client)
+    second()
+    assert ask(client) == (server.url, "old")
+    assert not other.tokens
+
+
+def test_it_follows_a_cluster_that_changes_everything_step_by_step(files):
+    files.describe(files.controller(files.old))
+    client = files.client()
+    files.trust(files.old, files.new)
+    files.describe(second := files.controller(files.new), "new")
+    assert ask(client) == (second.url, "new")
+    files.trust(files.new)
+    files.describe(third := files.controller(files.new), "newer")
+    assert ask(client) == (third.url, "newer")
+
+
 def test_the_gate_follows_its_token_and_its_authority(files, monkeypatch):
     server, made, token = files.controller(files.new), [], files.folder / "gate.token"
     token.write_text("old\n")
