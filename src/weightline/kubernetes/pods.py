@@ -27,7 +27,7 @@ NOT_READY_TAINT = "weightline/not-ready"
 """A node pool can give it to new Nodes. The gate controller removes it once they can mount."""
 CORDONED_TAINT = "weightline/cordoned"
 """The gate controller keeps it on the Nodes whose machines are cordoned or draining."""
-_GPUS = re.compile(r".*/gpu")
+_GPUS = re.compile(r".*/gpu|gpu\.intel\.com/(i915|xe)")
 _GPU_SHARES = re.compile(r".*/(gpu\.shared|mig-.*|[a-z]px_nps[0-9]+)")
 """Time slices, MIG devices and AMD's partitions."""
 
@@ -54,6 +54,11 @@ def mounts_a_copy(pod: Pod) -> bool:
 
 def rank_label_of(pod: Pod) -> str | None:
     return (pod.metadata.labels or {}).get(WORKER_INDEX_LABEL)
+
+
+def takes_rank_from_label(pod: Pod) -> bool:
+    parts = ((each.volumeAttributes or {}).get(PART, "") for each in sources_of(pod).values())
+    return BY_WORKER_INDEX in map(str.strip, parts)
 
 
 def version_in(attributes: Mapping[str, str]) -> str:

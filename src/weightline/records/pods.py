@@ -23,6 +23,7 @@ COPY_DAMAGED = "copy_damaged"
 """The cause in a running start's reason once its pinned copy has been found damaged."""
 AWAITS_REPAIR = "awaits_repair"
 """The cause when a machine turns a start down because others still use its damaged copy."""
+RANK_CHANGED = Reason(Code.CONFLICT, "the Pod's rank has changed, so its volumes are asked for again")
 
 
 class PodRequest(Data):

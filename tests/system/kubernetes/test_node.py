@@ -10,6 +10,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+import yaml
 
 from tests.support.kubernetes.installed_chart import CHART, helm_program
 from tests.support.kubernetes.sandbox import mounted_elsewhere
@@ -18,6 +19,7 @@ from weightline.agent.pods.mounts import mounted_versions
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk
 from weightline.kubernetes import node
+from weightline.kubernetes.pods import CORDONED_TAINT, NOT_READY_TAINT
 from weightline.policy.agent.events import PodPin
 from weightline.policy.agent.layout import POD_PINS
 from weightline.records.names import check_name
@@ -86,6 +88,15 @@ def test_the_chart_names_a_missing_value(tmp_path: Path, given: str, missing: st
     command = [helm_program(), "template", CHART, f"--set={given}"]
     result = subprocess.run(command, env={"HOME": str(tmp_path)}, capture_output=True, text=True)
     assert result.returncode and f"set {missing}" in result.stderr
+
+
+def test_every_pod_of_the_chart_tolerates_its_own_taints_whatever_else_it_does(tmp_path: Path) -> None:
+    given = "image=x,controller.replicas=3,node.tolerations[0].key=pool"
+    command = [helm_program(), "template", CHART, f"--set={given}"]
+    rendered = yaml.safe_load_all(subprocess.check_output(command, env={"HOME": str(tmp_path)}))
+    specs = [each["spec"]["template"]["spec"] for each in rendered if "template" in each.get("spec", ())]
+    keys = [{toleration.get("key") for toleration in spec["tolerations"]} for spec in specs]
+    assert [{CORDONED_TAINT, NOT_READY_TAINT} <= each for each in keys] == [True] * 3
 
 
 def test_without_the_extra_an_agent_loads_and_the_driver_says_what_to_install() -> None:

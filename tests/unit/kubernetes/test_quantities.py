@@ -17,3 +17,8 @@ def test_shares_of_gpus_are_counted_apart_from_whole_ones(name: str) -> None:
     container = {"name": "server", "resources": {"limits": {name: "4", GPU: "1", "cpu": "2"}}}
     spec = spec_of(pod("p", "m:1", containers=[container]))
     assert (spec.gpus, spec.gpu_shares) == (1, 4)
+
+
+def test_intels_gpus_count_but_their_memory_and_time_do_not() -> None:
+    limits = {f"gpu.intel.com/{name}": "2" for name in ("xe", "i915", "millicores", "memory.max")}
+    assert gpus_of(pod("p", containers=[{"name": "server", "resources": {"limits": limits}}])) == 4

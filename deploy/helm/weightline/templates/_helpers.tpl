@@ -45,7 +45,7 @@
 
 {{/* The given tolerations, and those of Weightline's own taints, as a JSON list. */}}
 {{- define "weightline.tolerations" -}}
-{{- $all := . }}
+{{- $all := . | default list }}
 {{- range list "weightline/not-ready" "weightline/cordoned" }}
 {{- $all = append $all (dict "key" . "operator" "Exists") }}
 {{- end }}

@@ -57,7 +57,8 @@ spec:
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       nodeSelector: {{ toJson $node.selector }}
-      tolerations: {{ toJson $node.tolerations }}
+      # A node needs its agent most while it is drained.
+      tolerations: {{ include "weightline.tolerations" $node.tolerations }}
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       containers:
         - name: agent

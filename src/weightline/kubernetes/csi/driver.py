@@ -23,9 +23,19 @@ from weightline.kubernetes.csi.notes import Notes, name_of
 from weightline.kubernetes.csi.progress import Progress
 from weightline.kubernetes.devices import count_claimed_gpus
 from weightline.kubernetes.objects import Pod
-from weightline.kubernetes.pods import DIRECT_IO, DRIVER, copy_in, owner_of, sources_of, spec_of, version_in
+from weightline.kubernetes.pods import (
+    DIRECT_IO,
+    DRIVER,
+    copy_in,
+    owner_of,
+    rank_label_of,
+    sources_of,
+    spec_of,
+    takes_rank_from_label,
+    version_in,
+)
 from weightline.protocol import volumes
-from weightline.records.pods import COPY_DAMAGED
+from weightline.records.pods import COPY_DAMAGED, RANK_CHANGED
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Owner
 
@@ -89,7 +99,7 @@ class Driver:
                 version_in(context)
                 pod = await self._read_pod(owner)
                 call = _call_for(target, context, pod, await self._count_claimed_gpus(pod))
-                await _first_of(self._mount(call), self._fail_once_deleted(owner))
+                await _first_of(self._mount(call, pod), self._fail_once_changed(pod))
             except WeightlineError as error:
                 if error.reason.code is not Code.NOT_FOUND:
                     self._progress.refused(target, owner, error.reason)
@@ -216,10 +226,16 @@ class Driver:
             await self._try_to_read(owner)
 
     async def _fail_once_deleted(self, owner: Owner) -> NoReturn:
-        """The kubelet lets the call of a deleted Pod run on, which would evict and fetch for nobody."""
         while True:
             await asyncio.sleep(LOOK_AT_POD_EVERY_S)
             await self._try_to_read(owner)
+
+    async def _fail_once_changed(self, pod: Pod) -> NoReturn:
+        """The kubelet lets the call of a deleted or relabelled Pod run on, which would fetch for nobody."""
+        while True:
+            await asyncio.sleep(LOOK_AT_POD_EVERY_S)
+            if latest := await self._try_to_read(owner_of(pod)):
+                _require_same_rank(pod, latest)
 
     async def _try_to_read(self, owner: Owner) -> Pod | None:
         """None if the API server does not answer. Raises WeightlineError if the Pod has been deleted."""
@@ -234,11 +250,11 @@ class Driver:
                 return None
         raise WeightlineError(Code.NOT_FOUND, f"Pod {owner.namespace}/{owner.name} has been deleted")
 
-    async def _mount(self, call: volumes.Acquire) -> None:
-        while not await self._try_to_mount(call):
+    async def _mount(self, call: volumes.Acquire, pod: Pod) -> None:
+        while not await self._try_to_mount(call, pod):
             await asyncio.sleep(RETRY_S)
 
-    async def _try_to_mount(self, call: volumes.Acquire) -> bool:
+    async def _try_to_mount(self, call: volumes.Acquire, pod: Pod) -> bool:
         """Returns False if the agent went away, and leaves no mount in that case."""
         target, confirmed = Path(call.target), False
         try:
@@ -249,6 +265,8 @@ class Driver:
                 if isinstance(reply, volumes.Refused):
                     raise WeightlineError.of(reply.reason)
                 if isinstance(reply, volumes.Granted):
+                    if takes_rank_from_label(pod):
+                        _require_same_rank(pod, await self._read_pod(call.owner))
                     self._bind(call, reply.folder, _process_behind(writer))
                     volumes.send(writer, volumes.Mounted(call.target))
                     confirmed = isinstance(await _reply(reader), volumes.Done)
@@ -320,6 +338,11 @@ def _call_for(target: str, context: dict[str, str], pod: Pod, claimed_gpus: int)
         raise WeightlineError(Code.BAD_REQUEST, "Weightline's volumes must be inline, not persistent volumes")
     spec = replace(spec, gpu_shares=spec.gpu_shares + claimed_gpus)
     return volumes.Acquire(target, copy_in(context, pod), owner_of(pod), spec, _reads_directly(pod))
+
+
+def _require_same_rank(pod: Pod, latest: Pod) -> None:
+    if takes_rank_from_label(pod) and rank_label_of(latest) != rank_label_of(pod):
+        raise WeightlineError.of(RANK_CHANGED)
 
 
 def _reads_directly(pod: Pod) -> bool:

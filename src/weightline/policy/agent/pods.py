@@ -16,7 +16,7 @@ from weightline.policy.agent.actions import ActionQueue, AnswerVolume, ClaimStar
 from weightline.policy.agent.container_checks import ContainerChecks
 from weightline.policy.agent.pins import Hold
 from weightline.records.orders import Orders
-from weightline.records.pods import AWAITS_REPAIR, COPY_DAMAGED
+from weightline.records.pods import AWAITS_REPAIR, COPY_DAMAGED, RANK_CHANGED
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, UP, Phase
 from weightline.records.starts import Owner, StartSpec, State, start_id
@@ -44,7 +44,6 @@ _DAMAGE = Reason(
 _LOST_IN_A_REBOOT = Reason(
     Code.MACHINE_RESTARTED, "its copy did not outlast its node's restart, so its Pod gets a new start"
 )
-_RANK_CHANGED = Reason(Code.CONFLICT, "the Pod's rank has changed, so its volumes are asked for again")
 _RANK_IS_FIXED = Reason(
     Code.CONFLICT, "the Pod's rank changed after its first mount; put its label back, or delete the Pod"
 )
@@ -288,7 +287,7 @@ class Pods:
                 return
             known.asking.discard(event.target)
             for target in sorted(known.asking):
-                self._actions_due.add(AnswerVolume(target, _RANK_CHANGED))
+                self._actions_due.add(AnswerVolume(target, RANK_CHANGED))
             self._release(known, set(known.targets))
         pod = self._pods.setdefault(event.owner.uid, Pod(event.owner, event.spec))
         pod.direct_io = event.direct_io
