@@ -7,6 +7,7 @@ from tests.support.policy.deployments import change
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
 from weightline.records.limits import MAX_SERVER_ATTACHMENTS
+from weightline.records.loads import Step
 
 
 def serving_sql(replicas: int, having: int | None = None) -> AttachingFleet:
@@ -99,3 +100,36 @@ def test_the_replica_that_tries_a_new_version_drains_the_old_one_first():
     fleet.run(7.5)
     assert len(fleet.routed("sql")) == 2
     assert [fleet.loaded(each.name) for each in fleet.running()] == [{"sql": "a:1"}] * 3
+
+
+@pytest.mark.parametrize("trying", [1, None])
+@pytest.mark.parametrize("load_s", [0, 40])
+def test_a_version_that_ends_servers_is_tried_again_only_on_their_replacements(trying, load_s):
+    fleet = serving_sql(3)
+    fleet.loads = lambda start: fleet.age_s(start) < load_s
+    fleet.breaks = lambda start: any(
+        (load.version, load.step) == ("a:2", Step.LOADING) for load in fleet.held.get(start.name, {}).values()
+    )
+    fleet.attach("sql", "a:2", trying)
+    fleet.run(120)
+    assert len(fleet.ended) > 1 and list(fleet.routed("sql").values()) == ["a:1"] * 2
+
+
+def test_a_replica_whose_stop_is_called_off_during_a_handover_takes_adapters_again():
+    fleet = AttachingFleet(2)
+    fleet.scale("m:1", 2)
+    fleet.run(5)
+    oldest, newest = fleet.running()
+    fleet.hold(newest.machine, "a:1")
+    fleet.attach("sql", "a:1", 1)
+    fleet.run(3)
+    fleet.delays = lambda start, _: start.name == oldest.name
+    for count in (1, 2):
+        change(fleet, replicas=count)
+        fleet.run(1)
+    fleet.delays = lambda *_: False
+    fleet.run(10)
+    (holder,) = fleet.routed("sql")
+    fleet.silence(fleet.catalog.starts[holder].machine)
+    fleet.run(10)
+    assert fleet.routed("sql").keys() == {oldest.name, newest.name} - {holder}

@@ -33,6 +33,8 @@ LOADS_PER_STEP = 5_000
 """Of those that a new leader hears of, with nothing amiss."""
 HANDOVER_S = 60.0
 """The longest that a replica's stop waits for others to load what it has."""
+REPRIEVE_S = 3.0
+"""A handover is called off once its deployment has not asked for the stop for so long."""
 SPARED_S = 5.0
 """How often an attachment that is kept from a replica asks again."""
 
@@ -45,6 +47,9 @@ class Attachments:
         self.on_handover: Callable[[Start], None] = lambda _: None
         """It is worth asking `may_stop` or `may_reload` again."""
         self._moves = Moves()
+        self._to_stop: set[str] = set()
+        """The replicas that the present pass of their deployment has asked to stop."""
+        self._unwanted_since_s: dict[str, float] = {}
         self._unreviewed: dict[str, None] = {}
         self._loads_heard = 0
         self._due: dict[str, None] = {}
@@ -131,12 +136,23 @@ class Attachments:
 
     def may_stop(self, replica: Start) -> bool:
         """Whether its deployment may stop it now. If not, other replicas are still loading what it has."""
+        self._to_stop.add(replica.name)
         if replica.name not in self._state.bindings_on or not replica.is_serving:
             return True
         if replica.name not in self._moves.replicas:
             self._moves.replicas[replica.name] = self._cache.working_s
             self._due |= {binding.attachment: None for binding in self._movable(replica)}
         return self._is_handed_over(replica)
+
+    def end_pass(self, deployment: str) -> None:
+        """Notes the handovers for whose stop this pass of the deployment has not asked again."""
+        replicas = self._state.starts_of_deployment[deployment]
+        for id in self._moves.replicas.keys() & replicas.keys():
+            if id in self._to_stop or not replicas[id].is_serving:
+                self._unwanted_since_s.pop(id, None)
+            else:
+                self._unwanted_since_s.setdefault(id, self._cache.working_s)
+        self._to_stop.clear()
 
     def has_what_others_cannot_get(self, replica: Start) -> bool:
         """It serves a name in its earlier version, and no server has loaded the new one."""
@@ -173,11 +189,13 @@ class Attachments:
             replica = self._state.starts.get(id)
             if replica and replica.is_serving and self._is_handed_over(replica):
                 self.on_handover(replica)
-            if replica is None or now_s > since_s + 2 * HANDOVER_S:
-                # If it still runs, its deployment has thought better of it.
+            is_reprieved = now_s > self._unwanted_since_s.get(id, now_s) + REPRIEVE_S
+            if replica is None or is_reprieved or now_s > since_s + 2 * HANDOVER_S:
                 del leaving[id]
                 if replica:
                     self._offer(replica)
+                    self._due |= {binding.attachment: None for binding in self._movable(replica)}
+        self._unwanted_since_s = {id: at_s for id, at_s in self._unwanted_since_s.items() if id in leaving}
         while self._grown:
             self._even_out(self._grown.popitem()[0])
 

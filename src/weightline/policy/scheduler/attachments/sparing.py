@@ -59,5 +59,6 @@ class Sparing:
 
     def _has_suspect(self, replica: Start) -> bool:
         bindings = reversed(self._state.bindings_on.get(replica.name, {}).values())
-        wishes = (self._state.attachments.get(x.attachment) for x in bindings if x.stage not in _UNTOUCHED)
-        return any(wish and wish.is_suspect(self._cache.now) for wish in wishes)
+        wishes, now = self._state.attachments, self._cache.now
+        given = ((wishes.get(x.attachment), x.version) for x in bindings if x.stage not in _UNTOUCHED)
+        return any(wish and wish.version == version and wish.is_suspect(now) for wish, version in given)

@@ -67,7 +67,9 @@ class Spreading:
         self._load([replica for replica in chosen if replica.name in self._current], may_try)
         if len(chosen) == wanted:
             self._trim({replica.name for replica in chosen})
-        return len(chosen) == wanted and not self.has_spared and all(replica.is_serving for replica in chosen)
+        if self.has_spared or (self._outdated and not self._wish.proven):
+            return False
+        return len(chosen) == wanted and all(replica.is_serving for replica in chosen)
 
     def _sort(self, binding: Binding) -> None:
         is_current = binding.version == self._wish.version
@@ -157,9 +159,11 @@ class Spreading:
         free = [each for each in keepers if each.name not in outdated] or [
             each
             for each in (self._with_room() if len(self._failed) <= SPARE_TRIES else ())
-            if each.is_serving and each.name not in outdated and each.name not in self._moves.replicas
+            if each.is_serving or each.state is State.PLACED
+            if each.name not in outdated and each.name not in self._moves.replicas
             if not (inability(self._cache, each) or self._sparing.spares(each))
         ]
+        free.sort(key=lambda each: not each.is_serving)
         return [free[0], *(each for each in keepers if each.name != free[0].name)] if free else keepers
 
     def _load(self, chosen: list[Start], may_try: bool) -> None:
@@ -176,7 +180,8 @@ class Spreading:
             bool(each.reason and each.reason.cause == HOOK_REFUSED) for each in self._failed.values()
         )
         swaps = max(1, len(serving) // SWAPPED_SHARE) - (len(serving) - having) - refusals
-        swaps = 0 if self._wish.reason and self._wish.reason.cause == HOOK_REFUSED else swaps
+        # Once a try has failed, only a replica that has lost the old version makes another.
+        swaps = 0 if self._wish.reason and not self._wish.proven else swaps
         for replica in sorted(chosen, key=lambda each: each.name in outdated) if outdated else chosen:
             binding, old = current[replica.name], outdated.get(replica.name)
             others = having - bool(old and replica.is_serving)

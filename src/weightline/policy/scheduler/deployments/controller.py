@@ -204,6 +204,7 @@ class Deployments:
         warmed = rollout.to_warm
         rollout.broken.offer(self._context.spares.take(name), rollout.unfinished)
         deployment = self._pass_within_quota(rollout, deployment)
+        self._context.attachments.end_pass(name)
         started = [each for each in replicas if each not in before]
         if deployment.restored:
             deployment = replace(deployment, guessed=(*deployment.guessed, *started))
