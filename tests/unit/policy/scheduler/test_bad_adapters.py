@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.support.policy.attaching import AttachingFleet
+from tests.support.policy.attaching import CHAT, AttachingFleet
 from weightline.policy.agent.restarts import DOWN
 from weightline.policy.scheduler.attachments.trials import TRIAL_S
 from weightline.records import commands
-from weightline.records.loads import HOOK_FAILED, Step
+from weightline.records.loads import HOOK_FAILED, Load, Step, Wanted
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Holding, Phase
@@ -155,3 +155,26 @@ def test_a_server_that_is_stopped_over_another_hook_counts_against_no_adapter():
     crash(fleet, fleet.running()[0].name)
     fleet.run(4)
     assert len(fleet.routed("sql")) == 2 and fleet.view("sql").reason is None
+
+
+def test_one_whose_hook_met_a_server_that_another_had_ended_is_next_tried_alone():
+    class HookedFleet(AttachingFleet):
+        def _next(self, start: Start, wanted: Wanted, load: Load) -> Load:
+            if wanted.name == "sound" and load.step is Step.LOADING and "bad" in self.loaded(start.name):
+                return Load(*load.key, Step.GONE, Reason(Code.NOT_READY, "it hung up", HOOK_FAILED))
+            return super()._next(start, wanted, load)
+
+    fleet = HookedFleet(1)
+    fleet.scale("m:1", 1)
+    fleet.run(5)
+    fleet.hold("m0", "a:1")
+    began_s: dict[int, float] = {}
+    fleet.delays = lambda _, load: (
+        (load.name, load.step) == ("sound", Step.LOADING)
+        and fleet.elapsed_s < began_s.setdefault(load.serial, fleet.elapsed_s) + 2
+    )
+    fleet.breaks = lambda start: "bad" in fleet.loaded(start.name)
+    for alias in ("bad", "sound"):
+        fleet.attach(alias, "a:1")
+    fleet.run(3 * TRIAL_S)
+    assert fleet.catalog.attachments[CHAT.attachment("sound")].trusted

@@ -244,7 +244,7 @@ class Bindings:
         elif gone := gone or [load for load in loads if load.reason and load.reason.cause == HOOK_MISSED]:
             reason = gone[0].reason or Reason(Code.STALLED, "its machine gave it up")
             if _has_ended_its_server(gone[0]):
-                self.trials.convict(binding, reason)
+                self.trials.hook_failed(binding, reason)
             elif reason.cause == HOOK_REFUSED:
                 self._note_refused_change(binding, reason)
             self._follow(self.move(binding, Stage.DETACHING, reason))

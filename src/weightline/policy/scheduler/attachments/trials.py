@@ -119,6 +119,13 @@ class Trials:
         if known := self.attachment_of(binding):
             self._cache.write(replace(known, proven=False, kills=known.kills + 1, reason=why))
 
+    def hook_failed(self, binding: Binding, why: Reason) -> None:
+        """Another suspect may have ended the server under the hook, so it is not tried beside one again."""
+        self.convict(binding, why)
+        others = (x for x in self._state.bindings_on[binding.start].values() if x.name != binding.name)
+        if (known := self.attachment_of(binding)) and any(map(self._is_suspect, others)):
+            self._cache.write(replace(known, company=1))
+
     def attachment_of(self, binding: Binding) -> Attachment | None:
         known = self._state.attachments.get(binding.attachment)
         return known if known and known.version == binding.version else None
