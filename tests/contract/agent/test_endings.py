@@ -67,7 +67,7 @@ async def test_an_exit_is_told_while_the_daemon_is_slow_to_clean_up(home):
 
 
 async def test_a_launch_that_fails_ends_its_prestarted_process_first(home, monkeypatch):
-    def no_port() -> None:
+    def no_port(_shunned: object = ()) -> None:
         raise OSError("too many open files")
 
     async with launcher(home, {"r": engine.runtime(home / "engine", prestart=True)}) as agent:

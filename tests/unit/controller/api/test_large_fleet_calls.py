@@ -20,6 +20,7 @@ class Leader:
     def __init__(self) -> None:
         self.duties: dict[str, Duty] = {}
         self._used: dict[str, object] = {}
+        self.catalog = SimpleNamespace(read=AsyncMock(return_value={}))
 
     async def submit(self, command: object, key: str) -> None:
         if key not in self._used and isinstance(command, SetDuty):
