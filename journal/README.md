@@ -174,6 +174,10 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [sealed-caches](sealed-caches.md) | Sealed caches | |
 | [signs-of-life](signs-of-life.md) | Telling a hung server from a busy one | |
 | [what-stays-open-about-copies](what-stays-open-about-copies.md) | What stays open about copies, and why | |
+| [quotas-after-a-restore](quotas-after-a-restore.md) | Quotas after a restore | |
+| [reboot-or-clone](reboot-or-clone.md) | Why a virtual machine's unexplained reboot loses its starts | |
+| [shares-of-limits](shares-of-limits.md) | How teams share each limit | |
+| [what-a-pass-may-read](what-a-pass-may-read.md) | What a team's pass may read | |
 | [which-catalog-is-current](which-catalog-is-current.md) | Which catalog is the current one | |
 
 ## Bugs
@@ -184,7 +188,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 |---|---|
 | [accept_loss_of_all_disks_forgets_retirements](bugs/accept_loss_of_all_disks_forgets_retirements.md) | Accepting the loss of every disk forgot retirements and revocations |
 | [accept_of_one_shard_waives_the_others](bugs/accept_of_one_shard_waives_the_others.md) | Accepting one missing shard waived the others |
+| [adapter_ends_every_replica_twice](bugs/adapter_ends_every_replica_twice.md) | An adapter ended every replica twice before one was spared |
 | [adapter_leaks_into_base_requests](bugs/adapter_leaks_into_base_requests.md) | An adapter of the embeddings changed the base model's answers |
+| [adapter_on_trial_is_unloaded_with_no_drain](bugs/adapter_on_trial_is_unloaded_with_no_drain.md) | A try on one replica unloaded the old adapter with no drain |
+| [adapter_with_a_nan_head_is_attached](bugs/adapter_with_a_nan_head_is_attached.md) | An adapter whose classification head was NaN was attached |
 | [adapter_with_no_tensors_is_saved](bugs/adapter_with_no_tensors_is_saved.md) | An adapter with no tensors was saved as whole |
 | [address_change_strands_a_deployment](bugs/address_change_strands_a_deployment.md) | A machine that lost its address kept getting replicas |
 | [adopted_deployment_takes_its_canary](bugs/adopted_deployment_takes_its_canary.md) | A deployment that the backup lacked took its canary's release |
@@ -223,6 +230,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [azure_upload_fails_on_one_lost_reply](bugs/azure_upload_fails_on_one_lost_reply.md) | One lost reply failed an upload to Azure |
 | [backup_replaces_other_files](bugs/backup_replaces_other_files.md) | A backup replaced devices and links, and hung on a pipe |
 | [backups_declare_dead_lets_a_purge_through](bugs/backups_declare_dead_lets_a_purge_through.md) | A purge deleted a serving version on a `declare-dead` that only the backup remembered |
+| [backups_fields_win_over_a_late_machines](bugs/backups_fields_win_over_a_late_machines.md) | The backup's fields won over those of a machine that reported late |
 | [bad_adapter_ends_every_replica](bugs/bad_adapter_ends_every_replica.md) | An adapter that did its harm late kept a whole deployment down |
 | [bad_cache_outlives_rollback](bugs/bad_cache_outlives_rollback.md) | A bad cache outlived its rollback |
 | [bad_group_sets_a_sound_machine_aside](bugs/bad_group_sets_a_sound_machine_aside.md) | A program that cannot run as a group got a sound machine set aside |
@@ -254,13 +262,18 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [canary_set_again_revives_the_backups_release](bugs/canary_set_again_revives_the_backups_release.md) | Setting a canary again revived the backup's release |
 | [canary_undoes_a_rollback](bugs/canary_undoes_a_rollback.md) | A canary during a rollback brought the bad release back |
 | [canarys_deployment_preempts_beside_free_gpus](bugs/canarys_deployment_preempts_beside_free_gpus.md) | Beside a canary, a higher count preempted although GPUs were free |
+| [cancelled_task_runs_on](bugs/cancelled_task_runs_on.md) | A task that was cancelled could run on for ever |
 | [catalog_leads](bugs/catalog_leads.md) | Four ways to hold up or mislead a controller |
 | [change_of_user_forgets_servers](bugs/change_of_user_forgets_servers.md) | An agent under another user forgot its servers |
 | [changes_leave_out_writes](bugs/changes_leave_out_writes.md) | `changes` left out a repair, and hid from a team an attachment to its replica |
+| [chart_drops_a_controller_that_is_down](bugs/chart_drops_a_controller_that_is_down.md) | The chart dropped a controller that was down |
 | [checker_probes](bugs/checker_probes.md) | The fault suite's checker excused more than the promises do |
 | [chmod_hides_an_unfinished_rsync](bugs/chmod_hides_an_unfinished_rsync.md) | After a `chmod`, an unfinished rsync was saved as a mix of two checkpoints |
+| [claimed_gpus_escape_a_quota](bugs/claimed_gpus_escape_a_quota.md) | GPUs that a Pod claimed through DRA escaped its quota |
 | [cleared_release_is_still_called_a_crash_loop](bugs/cleared_release_is_still_called_a_crash_loop.md) | A release that its trial had cleared was still called a crash loop |
+| [client_follows_its_files_to_another_cluster](bugs/client_follows_its_files_to_another_cluster.md) | A running program moved to another cluster whose files arrived one at a time |
 | [client_forgets_unanswered_sites](bugs/client_forgets_unanswered_sites.md) | The client forgot which sites had not answered |
+| [clients_read_their_files_once](bugs/clients_read_their_files_once.md) | Running programs were cut off by new authorities, controllers and tokens |
 | [closed_port_is_healthy_after_a_restart](bugs/closed_port_is_healthy_after_a_restart.md) | After an agent's restart, a closed port counted as healthy |
 | [closed_site_keeps_files_after_a_move](bugs/closed_site_keeps_files_after_a_move.md) | A site that had closed kept files for ever, once its fleet's last site had moved |
 | [closed_subfolder_counts_as_damage](bugs/closed_subfolder_counts_as_damage.md) | A sound copy with a closed subfolder was called damaged |
@@ -277,6 +290,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [console-6](bugs/console-6.md) | The console's counts disagreed with its lists |
 | [console_calls_a_takeover_a_roll](bugs/console_calls_a_takeover_a_roll.md) | The console said that the release which was taking over was being replaced |
 | [console_calls_the_good_release_outgoing](bugs/console_calls_the_good_release_outgoing.md) | The console said that it was replacing the good release while a halt was on trial |
+| [console_figures_disagree](bugs/console_figures_disagree.md) | The console's figures disagreed with each other and with `status` |
+| [console_misleads_a_team](bugs/console_misleads_a_team.md) | The console signed a team out, and showed it busy machines as idle |
+| [console_misses_attachments](bugs/console_misses_attachments.md) | The console showed an adapter in use as unused, and a stuck one as loaded |
 | [container_outlives_killed_keeper](bugs/container_outlives_killed_keeper.md) | A container outlived its pin |
 | [container_relies_on_a_slow_check](bugs/container_relies_on_a_slow_check.md) | A container that relied on a slow check got no check of its own |
 | [container_restarts_unchecked](bugs/container_restarts_unchecked.md) | A Pod's container started on a copy that had not been checked since its mount |
@@ -284,17 +300,22 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [controller_lost_in_a_rotation_cannot_be_replaced](bugs/controller_lost_in_a_rotation_cannot_be_replaced.md) | A controller that was lost between two steps of a rotation could not be replaced |
 | [controller_takes_the_origins_place](bugs/controller_takes_the_origins_place.md) | A new controller could be given the origin's address or name |
 | [controllers_cannot_be_scaled_to_zero](bugs/controllers_cannot_be_scaled_to_zero.md) | Scaling the controllers to zero left some of them running |
+| [controllers_open_a_generation_from_before_a_restore](bugs/controllers_open_a_generation_from_before_a_restore.md) | A lone controller opened a catalog from before a restore |
 | [copies_are_evicted_for_a_start_that_fails](bugs/copies_are_evicted_for_a_start_that_fails.md) | A copy was evicted for a start that could not get enough room |
 | [copies_from_before_a_takeover_undo_revocations](bugs/copies_from_before_a_takeover_undo_revocations.md) | Folder copies from before a takeover undid revocations |
+| [copy_is_evicted_before_rot_is_found](bugs/copy_is_evicted_before_rot_is_found.md) | A copy was evicted for a start whose other victim then proved rotten at the origin |
 | [cordon_calls_off_a_spot_drain](bugs/cordon_calls_off_a_spot_drain.md) | `cordon` called off a spot machine's drain |
+| [cordon_keeps_the_nodes_own_pod_off](bugs/cordon_keeps_the_nodes_own_pod_off.md) | A cordon kept Weightline's own Pod off its node |
 | [count_keeps_only_the_rolled_back_release](bugs/count_keeps_only_the_rolled_back_release.md) | After a restore, a count kept only the release that had been rolled back |
 | [count_of_zero_forgets_the_release_that_served](bugs/count_of_zero_forgets_the_release_that_served.md) | A count of 0 forgot which release had served |
 | [crash_at_launch_fails_placed_start](bugs/crash_at_launch_fails_placed_start.md) | Two steps that should have been one |
 | [crashed_replica_is_held_back_for_good](bugs/crashed_replica_is_held_back_for_good.md) | A crashed replica's GPUs were reserved for a replica that could not fit |
 | [crashes_undo_a_rollback](bugs/crashes_undo_a_rollback.md) | Four crashes undid a `rollback` |
+| [crashing_adapter_on_trial_takes_every_holder](bugs/crashing_adapter_on_trial_takes_every_holder.md) | A crashing adapter was tried on every holder of the old one |
 | [crossed_bursts_wait_on_each_other](bugs/crossed_bursts_wait_on_each_other.md) | Two bursts that shared a file waited on each other |
 | [ctrl_c_is_lost](bugs/ctrl_c_is_lost.md) | `weightline bench` could ignore a Ctrl-C |
 | [cut_off_controller_hides_alerts](bugs/cut_off_controller_hides_alerts.md) | A cut-off controller's metrics hid true alerts and raised false ones |
+| [cut_off_site_calls_a_saved_version_unknown](bugs/cut_off_site_calls_a_saved_version_unknown.md) | A site that was cut off told a Pod to publish a saved version |
 | [cut_vocabulary_is_saved](bugs/cut_vocabulary_is_saved.md) | A vocabulary that was cut short was saved |
 | [cut_weights_pass_by_their_first_bytes](bugs/cut_weights_pass_by_their_first_bytes.md) | Damaged weights passed because of their first bytes |
 | [cut_weights_under_another_name](bugs/cut_weights_under_another_name.md) | Cut weights were saved under a name with no known suffix |
@@ -314,6 +335,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [dead_trial_replica_counts_as_lasting](bugs/dead_trial_replica_counts_as_lasting.md) | A trial's replica that had ended unseen counted as having lasted |
 | [deaf_standby_loses_the_fleet](bugs/deaf_standby_loses_the_fleet.md) | A standby that could not hear some machines declared them dead |
 | [declared_dead_machine_is_awaited_again](bugs/declared_dead_machine_is_awaited_again.md) | A machine that was declared dead after a takeover is awaited again |
+| [deep_cache_ends_the_agent_again](bugs/deep_cache_ends_the_agent_again.md) | Sealing or inheriting a deep cache crashed the agent |
 | [deep_cache_folder_kills_the_agent](bugs/deep_cache_folder_kills_the_agent.md) | Deep folders in a cache crashed the agent |
 | [deep_version_stalls_every_controller](bugs/deep_version_stalls_every_controller.md) | Versions with very deep paths froze every controller |
 | [delete_ignores_the_other_options](bugs/delete_ignores_the_other_options.md) | `scale --delete` ignored its other options |
@@ -341,6 +363,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [docker_mount_stays_writable](bugs/docker_mount_stays_writable.md) | A container's mount of a copy stayed writable |
 | [double_star_exclude_publishes_the_files](bugs/double_star_exclude_publishes_the_files.md) | `--exclude '**/secrets/**'` published the secrets |
 | [download_into_an_empty_subfolder_is_unseen](bugs/download_into_an_empty_subfolder_is_unseen.md) | A stopped download into a subfolder was not seen before its first file had arrived |
+| [drain_advises_a_stop_for_a_pod](bugs/drain_advises_a_stop_for_a_pod.md) | A drain advised `weightline stop` for a Pod |
 | [drain_after_one_crash_drops_an_adapter](bugs/drain_after_one_crash_drops_an_adapter.md) | After one crash, a drain left a sound adapter on no replica |
 | [drain_ends_a_commit_early](bugs/drain_ends_a_commit_early.md) | A drain could end one commit early |
 | [drain_ignores_min_ready](bugs/drain_ignores_min_ready.md) | A machine's drain did not keep to `min_ready_s` |
@@ -351,8 +374,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [drain_passes_an_unlistable_store](bugs/drain_passes_an_unlistable_store.md) | `drain --wait` and `forget` passed a machine that could not list its store |
 | [drain_stacks_replicas](bugs/drain_stacks_replicas.md) | Replacements were stacked on one machine |
 | [drain_stops_pin_replica](bugs/drain_stops_pin_replica.md) | A drain stopped a deployment's pin |
+| [drain_wait_ends_at_a_short_outage](bugs/drain_wait_ends_at_a_short_outage.md) | `drain --wait` failed at a short outage |
 | [drain_wait_leaves_last_copy](bugs/drain_wait_leaves_last_copy.md) | `drain --wait` and `forget` let the only copies go |
 | [drained_group_loses_its_spare_machine](bugs/drained_group_loses_its_spare_machine.md) | A drain stopped a group without reserving the machine that it was to move to |
+| [drained_node_takes_new_pods](bugs/drained_node_takes_new_pods.md) | A drained node took new Pods |
 | [draining_group_loses_its_spare_machine](bugs/draining_group_loses_its_spare_machine.md) | A broken group lost its spare machine during its drain |
 | [drill_forget_kills_production_machine](bugs/drill_forget_kills_production_machine.md) | A `forget` in a standby's drill killed that machine's servers in production |
 | [drill_gives_out_lasting_origin_tokens](bugs/drill_gives_out_lasting_origin_tokens.md) | A drill gave out a token for production's origin that nothing ended |
@@ -370,6 +395,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [early_servers_weights_are_emptied](bugs/early_servers_weights_are_emptied.md) | An early server's weights were emptied |
 | [early_takeover_omits_later_machines](bugs/early_takeover_omits_later_machines.md) | A new cluster that had yet to open took a backup without the origin |
 | [edited_runtime_unguards_a_direct_reader](bugs/edited_runtime_unguards_a_direct_reader.md) | After an edit of `direct_io`, an older server read an unchecked disk |
+| [embedder_without_its_weights_is_saved](bugs/embedder_without_its_weights_is_saved.md) | An embedder was saved without its transformer's weights |
 | [emptied_allowance_stays_in_force](bugs/emptied_allowance_stays_in_force.md) | A withdrawn allowance stayed in force |
 | [emptied_store_keeps_pods_on_no_files](bugs/emptied_store_keeps_pods_on_no_files.md) | A budget kept Pods on an empty folder if the store was emptied under a running agent |
 | [empty_deployment_takes_too_many_attachments](bugs/empty_deployment_takes_too_many_attachments.md) | A deployment without replicas accepted more attachments than a server takes |
@@ -378,10 +404,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [endpoints_404_after_restore](bugs/endpoints_404_after_restore.md) | A deployment made since the backup gave 404 |
 | [engine_on_one_machine_gets_one_gpu](bugs/engine_on_one_machine_gets_one_gpu.md) | An engine of four ranks got one GPU |
 | [enrolment_holds_memory_without_a_token](bugs/enrolment_holds_memory_without_a_token.md) | Unfinished enrolments exhausted a controller's memory |
+| [error_page_is_saved_as_tokenizer](bugs/error_page_is_saved_as_tokenizer.md) | An error page was saved as a tokenizer's file |
 | [error_text_as_settings_is_saved](bugs/error_text_as_settings_is_saved.md) | An error's text was saved as settings |
+| [error_text_is_saved_as_weights](bugs/error_text_is_saved_as_weights.md) | A gateway's short error was saved as weights |
 | [every_controller_reads_a_drained_copy](bugs/every_controller_reads_a_drained_copy.md) | Every controller read a drained machine's copies at the origin |
 | [evicted_base_leaves_nothing_for_a_reboot](bugs/evicted_base_leaves_nothing_for_a_reboot.md) | A version in memory was never written once its base had gone |
+| [exact_clone_passes_for_a_reboot](bugs/exact_clone_passes_for_a_reboot.md) | An exact clone failed a start whose server still answered |
 | [exclude_of_one_path_drops_its_namesakes](bugs/exclude_of_one_path_drops_its_namesakes.md) | Excluding one file by its path left out its namesakes |
+| [explain_omits_the_read_of_a_victim](bugs/explain_omits_the_read_of_a_victim.md) | `explain` named no cause for a wait on the read of a victim |
 | [exposed_folder_drops_writes](bugs/exposed_folder_drops_writes.md) | What a server wrote in an exposed `HOME` vanished |
 | [failed_group_still_serves](bugs/failed_group_still_serves.md) | A group was `failed` while its rank 0 still answered |
 | [failed_hub_download_is_saved](bugs/failed_hub_download_is_saved.md) | A Hugging Face download that had failed was saved |
@@ -390,6 +420,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [failed_publish_breaks_saved_version](bugs/failed_publish_breaks_saved_version.md) | A failed `--in-place` publish made another version unreadable |
 | [failed_publish_takes_its_name](bugs/failed_publish_takes_its_name.md) | A failed publish left its name both taken and unknown |
 | [failing_group_hoards_idle_gpus](bugs/failing_group_hoards_idle_gpus.md) | A group that never started kept idle GPUs from a higher priority |
+| [failure_in_attachments_stops_every_leader](bugs/failure_in_attachments_stops_every_leader.md) | A failure in attachments, custody or guidance would stop each leader |
 | [fatal_adapter_ends_two_servers_at_once](bugs/fatal_adapter_ends_two_servers_at_once.md) | An adapter that crashed a server in its hook went to the next with no pause |
 | [fetch_never_tries_a_reachable_holder](bugs/fetch_never_tries_a_reachable_holder.md) | A fetch never tried the one holder that it could reach |
 | [fewer_replicas_close_the_catalog_at_the_next_update](bugs/fewer_replicas_close_the_catalog_at_the_next_update.md) | The chart took fewer controllers, and the next update closed the catalog |
@@ -399,6 +430,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [first_enrolment_as_root](bugs/first_enrolment_as_root.md) | A first run as root left an agent that its unit could not start |
 | [first_quota_takes_replicas_from_a_roll](bugs/first_quota_takes_replicas_from_a_roll.md) | A first quota took away the replicas that a roll had just stopped |
 | [flood_expires_keys](bugs/flood_expires_keys.md) | A flood made keys expire within their day |
+| [flood_of_starts_expires_a_fresh_key](bugs/flood_of_starts_expires_a_fresh_key.md) | One team's flood of starts expired everybody's keys |
 | [flood_poses_as_many_programs](bugs/flood_poses_as_many_programs.md) | A flood with a new `User-Agent` for each call crowded out other programs |
 | [folder_name_that_is_not_text_kills_the_agent](bugs/folder_name_that_is_not_text_kills_the_agent.md) | A folder whose name is not UTF-8 killed the agent |
 | [forced_purge_deletes_an_absent_sites_file](bugs/forced_purge_deletes_an_absent_sites_file.md) | A forced purge deleted a file that an absent site's version shared |
@@ -409,6 +441,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [forget_just_after_restore_revokes_nothing](bugs/forget_just_after_restore_revokes_nothing.md) | `forget` just after a restore revoked nothing |
 | [forget_misses_a_copy_that_arrives_late](bugs/forget_misses_a_copy_that_arrives_late.md) | `forget` took a copy that had arrived during its check |
 | [forget_only_looks_for_a_last_delta](bugs/forget_only_looks_for_a_last_delta.md) | `forget` gave up a base and a delta with no read of the origin |
+| [forget_only_looks_for_a_silent_machine](bugs/forget_only_looks_for_a_silent_machine.md) | `forget` did not read the origin for what a silent machine may have fetched |
 | [forget_overlooks_a_damaged_last_copy](bugs/forget_overlooks_a_damaged_last_copy.md) | `forget` and eviction overlooked what remained of a damaged copy |
 | [forget_skips_a_copy_in_write_back](bugs/forget_skips_a_copy_in_write_back.md) | `forget` gave up a last copy that was being written back |
 | [forget_skips_a_fetch_that_finished_unheard](bugs/forget_skips_a_fetch_that_finished_unheard.md) | `forget` gave up a copy that a cut-off machine could not report |
@@ -431,6 +464,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [full_disk_counts_as_empty](bugs/full_disk_counts_as_empty.md) | A full disk was taken for an empty one |
 | [gaps_in_folders_of_parts_and_links](bugs/gaps_in_folders_of_parts_and_links.md) | Parts in rsync's own folder, and deletions through a link, were overlooked |
 | [gate_deaf_after_api_server_power_cut](bugs/gate_deaf_after_api_server_power_cut.md) | The gate controllers were deaf for ten minutes after a power cut at the API server |
+| [gate_ignores_an_added_rank_label](bugs/gate_ignores_an_added_rank_label.md) | A gated Pod stayed gated after it got its rank label |
+| [gate_names_the_wrong_version](bugs/gate_names_the_wrong_version.md) | A gated Pod named the wrong version as being fetched |
 | [gate_token_rules_other_sites](bugs/gate_token_rules_other_sites.md) | One site's gate token could change another site's Kubernetes settings |
 | [gate_write_lands_late](bugs/gate_write_lands_late.md) | A write that the gate controller had given up could undo a later one |
 | [gateway_404_flags_files_in_place](bugs/gateway_404_flags_files_in_place.md) | A gateway's 404 made an object in place count as lost |
@@ -440,6 +475,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [given_up_stop_lands_late](bugs/given_up_stop_lands_late.md) | A stop that was given up still stopped its server |
 | [gpu_renamed_is_given_twice](bugs/gpu_renamed_is_given_twice.md) | One GPU went to two servers under two names |
 | [group_is_failed_while_a_member_may_run](bugs/group_is_failed_while_a_member_may_run.md) | A group was `failed` while a member could still answer |
+| [group_meets_at_an_earlier_groups_port](bugs/group_meets_at_an_earlier_groups_port.md) | A group could meet at an earlier group's port |
 | [group_preempts_two_groups_where_one_would_do](bugs/group_preempts_two_groups_where_one_would_do.md) | A group preempted two groups where one would do |
 | [groups_stack_on_the_same_machines](bugs/groups_stack_on_the_same_machines.md) | All groups of a deployment went to the same machines |
 | [guest_hangs_on_an_unreachable_peer](bugs/guest_hangs_on_an_unreachable_peer.md) | In a guest, a holder that peers could not reach stalled their fetches |
@@ -463,6 +499,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [hedging_test_raced_the_clock](bugs/hedging_test_raced_the_clock.md) | A test of repeated requests failed now and then |
 | [heirs_restore_takes_the_old_clusters_purge](bugs/heirs_restore_takes_the_old_clusters_purge.md) | An heir's restore took on what the old cluster did after its return |
 | [held_back_machine_robs_a_roll](bugs/held_back_machine_robs_a_roll.md) | The room that a roll freed went to another deployment |
+| [held_server_stays_frozen_on_a_damaged_copy](bugs/held_server_stays_frozen_on_a_damaged_copy.md) | A held or paused server outside a deployment stayed frozen once its copy was found damaged |
 | [hidden_file_shows_once_replaced](bugs/hidden_file_shows_once_replaced.md) | A hidden file showed once it was replaced |
 | [hiding_breaks_renames_beside_it](bugs/hiding_breaks_renames_beside_it.md) | Hiding a folder broke renames beside it |
 | [higher_count_cuts_a_drain_after_a_healed_cut](bugs/higher_count_cuts_a_drain_after_a_healed_cut.md) | A higher count cut a drain short after a healed cut |
@@ -484,6 +521,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [include_of_one_hidden_file_takes_its_namesakes](bugs/include_of_one_hidden_file_takes_its_namesakes.md) | Including one hidden file by its path published its namesakes |
 | [incomplete_models_pass](bugs/incomplete_models_pass.md) | Three kinds of model that lacked weights were saved |
 | [inf_in_a_hook_keeps_the_agent_down](bugs/inf_in_a_hook_keeps_the_agent_down.md) | A hook with the number `inf` kept the agent from starting again |
+| [intel_gpus_escape_a_quota](bugs/intel_gpus_escape_a_quota.md) | Intel's GPUs escaped a quota |
 | [interrupted_aoti_package_is_published](bugs/interrupted_aoti_package_is_published.md) | An interrupted package of AOTInductor's was saved as a version |
 | [interrupted_cloudpickle_save_is_published](bugs/interrupted_cloudpickle_save_is_published.md) | An interrupted `torch.save` through cloudpickle was saved as a version |
 | [interrupted_export_is_published](bugs/interrupted_export_is_published.md) | An interrupted `torch.export.save`, `torch.package` or `numpy.savez` was saved as a version |
@@ -502,6 +540,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [kept_release_is_lost_at_a_reboot](bugs/kept_release_is_lost_at_a_reboot.md) | A version in memory was listed as kept and synced while no disk had it |
 | [keras_shard_missing_is_published](bugs/keras_shard_missing_is_published.md) | Keras' sharded weights were saved with a shard missing |
 | [key_gets_410_within_minutes](bugs/key_gets_410_within_minutes.md) | Another client's refused starts made a key expire |
+| [key_that_two_restores_have_lost](bugs/key_that_two_restores_have_lost.md) | After two sites were restored at once, a retry of `--anywhere` started more replicas |
 | [keys_keep_whole_deployments](bugs/keys_keep_whole_deployments.md) | The key of each deployment write kept the whole deployment |
 | [killed_driver_bars_a_pod_after_a_rollback](bugs/killed_driver_bars_a_pod_after_a_rollback.md) | A Pod that a killed driver was holding stays barred after a rollback to 0.5.0 |
 | [killed_prestart_leaves_a_torn_cache](bugs/killed_prestart_leaves_a_torn_cache.md) | A killed prestarted process left a torn cache |
@@ -536,6 +575,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [library_half_loaded](bugs/library_half_loaded.md) | Two threads' first use of a bucket could fail |
 | [link_into_the_models_folder_saves_old_weights](bugs/link_into_the_models_folder_saves_old_weights.md) | An image's earlier weights were saved if a layer replaced them through a link |
 | [links_to_a_shared_file_starve_its_check](bugs/links_to_a_shared_file_starve_its_check.md) | Arriving versions voided a start's read |
+| [list_omits_a_replaced_sites_versions](bugs/list_omits_a_replaced_sites_versions.md) | Lists lacked the versions of a site that was replaced |
 | [lists_deny_a_version_of_another_site](bugs/lists_deny_a_version_of_another_site.md) | Lists said that there is no such version, of one that another site had saved |
 | [lists_hide_why_they_are_empty](bugs/lists_hide_why_they_are_empty.md) | Some lists hid why they were empty |
 | [live_deployment_lies_under_a_tombstone](bugs/live_deployment_lies_under_a_tombstone.md) | A live deployment kept its deleted namesake's id, and a later restore stopped its servers |
@@ -549,6 +589,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [lost_pipeline_stage_is_saved](bugs/lost_pipeline_stage_is_saved.md) | A pipeline's sharded state was neither checked nor divided |
 | [lost_publishers_pass_cannot_be_revoked](bugs/lost_publishers_pass_cannot_be_revoked.md) | The pass of a token that a restore had lost could not be revoked |
 | [lost_revocation_of_a_reused_name](bugs/lost_revocation_of_a_reused_name.md) | A lost revocation was not repeated once the name had its next key |
+| [lost_shards_pass_beside_a_checkpoint](bugs/lost_shards_pass_beside_a_checkpoint.md) | An earlier checkpoint excused a model with no shards |
 | [lower_count_stops_the_last_replica_with_an_adapter](bugs/lower_count_stops_the_last_replica_with_an_adapter.md) | After a refused change, a lower count stopped the last replica with the adapter |
 | [lower_priority_passes_a_waiting_group](bugs/lower_priority_passes_a_waiting_group.md) | A lower priority took the machines that a waiting group needed |
 | [machine_enrolled_since_backup_cannot_be_revoked](bugs/machine_enrolled_since_backup_cannot_be_revoked.md) | After a restore, a machine that had enrolled since the backup could not be revoked |
@@ -556,6 +597,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [machines_silent_after_restore](bugs/machines_silent_after_restore.md) | After a restore one controller called well machines silent |
 | [manual_overwrites_the_origins_settings](bugs/manual_overwrites_the_origins_settings.md) | The manual's move to a new cluster overwrote the origin's settings |
 | [many_attachments_cut_a_machine_off](bugs/many_attachments_cut_a_machine_off.md) | Attachments within all limits ended a controller's proxy again and again |
+| [many_attachments_stall_a_new_leader](bugs/many_attachments_stall_a_new_leader.md) | A new leader looked at all attachments in one step |
 | [many_fetches_read_the_origin_twice](bugs/many_fetches_read_the_origin_twice.md) | Many fetches at once read the origin twice |
 | [many_parts_freeze_every_leader](bugs/many_parts_freeze_every_leader.md) | A version with many parts and many common files froze every controller |
 | [many_rules_unseat_every_leader](bugs/many_rules_unseat_every_leader.md) | Many rules of `retain` kept the lead moving |
@@ -576,6 +618,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [named_token_cannot_publish_to_an_old_origin](bugs/named_token_cannot_publish_to_an_old_origin.md) | An old origin's refusal called a sound token invalid |
 | [nameless_guest_takes_an_admitted_name](bugs/nameless_guest_takes_an_admitted_name.md) | A nameless guest took a name that a version admits |
 | [namesake_cuts_a_deleted_deployments_drain](bugs/namesake_cuts_a_deleted_deployments_drain.md) | A namesake cut a deleted deployment's drain short |
+| [namesake_gets_the_backups_adapters](bugs/namesake_gets_the_backups_adapters.md) | After a restore, a deployment's replicas got the adapters of a deleted namesake |
+| [namesake_sites_purged_version_is_saved](bugs/namesake_sites_purged_version_is_saved.md) | A fleet saved a version that a neighbour with a member's name had purged |
 | [neighbours_end_gives_away_kept_room](bugs/neighbours_end_gives_away_kept_room.md) | A roll gives up its kept room when another server on that machine ends |
 | [neighbours_purge_deletes_a_repaired_version](bugs/neighbours_purge_deletes_a_repaired_version.md) | A neighbour's purge deleted a file of a repaired version |
 | [new_checks_refuse_sound_models](bugs/new_checks_refuse_sound_models.md) | New checks refused sound models, and one crashed |
@@ -608,16 +652,20 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [notes_beside_a_prefix_slow_a_publish](bugs/notes_beside_a_prefix_slow_a_publish.md) | Another download's notes slowed a publish from a bucket |
 | [object_put_back_stays_unseen](bugs/object_put_back_stays_unseen.md) | A file that was put back stayed lost until a restart |
 | [odd_budget_stops_every_gate](bugs/odd_budget_stops_every_gate.md) | One odd disruption budget crashed the gate controllers, and one odd character made them list all Pods |
+| [old_agent_cannot_assemble_parts](bugs/old_agent_cannot_assemble_parts.md) | An agent of 0.6.0 could not fetch a whole copy from holders of its parts |
 | [old_agent_drops_a_starts_team](bugs/old_agent_drops_a_starts_team.md) | A team's start had no team after an upgrade and a restore |
 | [old_agent_keeps_a_new_nodes_name](bugs/old_agent_keeps_a_new_nodes_name.md) | A new Node of an old name never enrolled while the old agent answered |
 | [old_and_empty_disk_overwrite_a_sound_one](bugs/old_and_empty_disk_overwrite_a_sound_one.md) | An old disk and an empty one overwrote a sound catalog |
 | [old_client_cannot_back_up](bugs/old_client_cannot_back_up.md) | The last release's client could not take a backup |
 | [old_commits_weights_are_saved](bugs/old_commits_weights_are_saved.md) | A folder was saved with the weights of an earlier commit |
 | [old_drains_block_a_lost_replicas_replacement](bugs/old_drains_block_a_lost_replicas_replacement.md) | Old drains kept a lost replica from being replaced |
+| [old_folders_let_a_forgotten_machine_in](bugs/old_folders_let_a_forgotten_machine_in.md) | After a restore from old folders, a forgotten machine got in until the origin answered |
 | [old_leader_lifts_a_shown_halt](bugs/old_leader_lifts_a_shown_halt.md) | During an upgrade, a leader of 0.5.0 lifted a halt that was on trial |
 | [old_release_cannot_finish_a_staged_commit](bugs/old_release_cannot_finish_a_staged_commit.md) | Beside 0.3.0, nobody leads if the only upgraded controller dies inside a large commit |
 | [old_secret_is_read_as_its_mount_is_detached](bugs/old_secret_is_read_as_its_mount_is_detached.md) | A server read the old secret as its mount was taken away |
 | [old_tags_keep_the_catalog_closed](bugs/old_tags_keep_the_catalog_closed.md) | The time to open the catalog grew with the square of its tags |
+| [older_cluster_under_a_freed_name_blocks_a_rule](bugs/older_cluster_under_a_freed_name_blocks_a_rule.md) | An older cluster under a freed name stopped a rule of retain |
+| [older_cluster_under_a_freed_name_starts_nothing_elsewhere](bugs/older_cluster_under_a_freed_name_starts_nothing_elsewhere.md) | An older cluster under a freed name could start nothing in other sites |
 | [one_bad_machine_rolls_back_a_good_release](bugs/one_bad_machine_rolls_back_a_good_release.md) | One broken machine got a good release rolled back |
 | [one_broken_gpu_rolls_back_a_good_release](bugs/one_broken_gpu_rolls_back_a_good_release.md) | One broken GPU, or two broken machines, got a good release rolled back |
 | [one_caller_takes_the_whole_reply_budget](bugs/one_caller_takes_the_whole_reply_budget.md) | One caller's slow lists took the whole budget for replies |
@@ -632,9 +680,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [one_record_stops_every_leader](bugs/one_record_stops_every_leader.md) | A record on which the scheduler fails stopped each leader in turn |
 | [one_rotten_disk_spreads](bugs/one_rotten_disk_spreads.md) | One flipped bit was copied to every controller |
 | [one_slow_agent_stops_all_starts](bugs/one_slow_agent_stops_all_starts.md) | One machine that did not report held up every start |
+| [one_teams_queue_refuses_every_start](bugs/one_teams_queue_refuses_every_start.md) | One team filled the queue for all |
 | [open_catalog_advises_accept_loss](bugs/open_catalog_advises_accept_loss.md) | `status` advised `accept-loss` while the catalog was open |
 | [open_hosts_file_ends_the_hold](bugs/open_hosts_file_ends_the_hold.md) | A container that kept /etc/hosts open ended the hold for its Pod |
 | [oras_python_folder_saved_as_archive](bugs/oras_python_folder_saved_as_archive.md) | A folder from ORAS's Python SDK was saved as one gzip file |
+| [order_of_volumes_defeats_a_quota](bugs/order_of_volumes_defeats_a_quota.md) | A Pod escaped its quota if another volume came first |
 | [origin_confirms_parts_after_failed_sync](bugs/origin_confirms_parts_after_failed_sync.md) | The own origin confirmed an upload that had missed its disk |
 | [origin_on_an_unmounted_disk_confirms_publishes](bugs/origin_on_an_unmounted_disk_confirms_publishes.md) | The own origin served an empty folder in place of its disk |
 | [origin_rot_then_last_copy_evicted](bugs/origin_rot_then_last_copy_evicted.md) | Rot at the origin cost the last good copy |
@@ -659,8 +709,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [pieces_are_not_added_up](bugs/pieces_are_not_added_up.md) | Sets of files that no loader could use were saved |
 | [pin_is_dropped_under_an_outside_server](bugs/pin_is_dropped_under_an_outside_server.md) | A `pin` start lost its files when the agent was killed with its other processes |
 | [pip_upgrade_fails_starts](bugs/pip_upgrade_fails_starts.md) | Starts failed between `pip install` and an old agent's restart |
+| [piped_wait_never_gives_up](bugs/piped_wait_never_gives_up.md) | A loop of short waits never learned of an outage |
 | [placed_start_has_no_reason](bugs/placed_start_has_no_reason.md) | A placed start showed no reason for over 10 s |
+| [plain_start_inherits_a_rolled_back_cache](bugs/plain_start_inherits_a_rolled_back_cache.md) | A plain start inherited the cache of a release that a deployment had rolled back |
 | [plain_warm_still_drops_a_larger_keep](bugs/plain_warm_still_drops_a_larger_keep.md) | A plain `warm` during a recovery still dropped a larger `keep` |
+| [pod_shows_one_team_anothers_version](bugs/pod_shows_one_team_anothers_version.md) | A Pod's start showed one team another's version |
 | [power_cut_is_blamed_on_an_earlier_run](bugs/power_cut_is_blamed_on_an_earlier_run.md) | A power cut was reported as an earlier run's crash |
 | [preempted_pin_loses_its_files](bugs/preempted_pin_loses_its_files.md) | A preempted `pin` start lost its GPU and its files under its server |
 | [preempted_replica_is_not_replaced_while_it_drains](bugs/preempted_replica_is_not_replaced_while_it_drains.md) | A preempted replica was not replaced while it drained |
@@ -671,6 +724,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [publish_gives_up_before_45_s](bugs/publish_gives_up_before_45_s.md) | A publish gave up on the origin before the promised 45 s |
 | [publisher_deletes_another_teams_files](bugs/publisher_deletes_another_teams_files.md) | A publisher's pass could delete the bytes of saved versions |
 | [publisher_fails_another_teams_start](bugs/publisher_fails_another_teams_start.md) | A publisher could shadow another team's file with wrong bytes |
+| [publisher_reads_every_teams_weights](bugs/publisher_reads_every_teams_weights.md) | A team's publisher could read every team's weights |
 | [publishers_hint_misleads_a_later_publish](bugs/publishers_hint_misleads_a_later_publish.md) | A publisher's hint could give another's publish the wrong file |
 | [publishers_link_fails_a_version_in_place](bugs/publishers_link_fails_a_version_in_place.md) | A publisher's link failed the start of another team's version |
 | [publishers_odd_object_blocks_another_teams_version](bugs/publishers_odd_object_blocks_another_teams_version.md) | An oddly named upload left another team's version unable to start |
@@ -686,14 +740,20 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [purged_copy_stays_above_the_cap](bugs/purged_copy_stays_above_the_cap.md) | With no controller, a purged copy kept a machine above its cap |
 | [purged_copy_stays_without_a_controller](bugs/purged_copy_stays_without_a_controller.md) | Without an upgraded controller, a purged version's copy was called the last of a lost one |
 | [purged_delta_stays_after_a_crash](bugs/purged_delta_stays_after_a_crash.md) | A purged version's unfinished delta stayed after a crash |
+| [purged_version_is_said_not_to_be_purged](bugs/purged_version_is_said_not_to_be_purged.md) | A repeated purge said that the version was not purged |
 | [put_leaves_the_canary](bugs/put_leaves_the_canary.md) | A `PUT` with `"canary": null` left the canary |
 | [queued_replica_is_stopped_unasked](bugs/queued_replica_is_stopped_unasked.md) | A queued replica was `stopped` with no request and no reason |
 | [queued_start_ignores_new_spec](bugs/queued_start_ignores_new_spec.md) | A queued start was placed on a machine that no longer suited it |
+| [queued_start_is_stopped_before_its_process](bugs/queued_start_is_stopped_before_its_process.md) | A queued start was `stopped` while its prestarted process lived |
 | [quick_releases_reach_nobody](bugs/quick_releases_reach_nobody.md) | Reloads that came faster than a drain reached no replica |
 | [quorum_note_outlasts_its_member](bugs/quorum_note_outlasts_its_member.md) | A note of the quorum could be written after its member had stopped |
 | [ramp_reads_the_origin_again](bugs/ramp_reads_the_origin_again.md) | A ramp of Pods took more than one copy from the origin |
+| [rank_changed_during_the_fetch_mounts_the_old_part](bugs/rank_changed_during_the_fetch_mounts_the_old_part.md) | A Pod that was relabelled during its fetch ran on the old rank's part |
+| [read_and_put_confirms_the_backups_release](bugs/read_and_put_confirms_the_backups_release.md) | A client that read a deployment and sent it back confirmed the backup's release |
+| [read_makes_a_rule_purge_the_fleets_only_tag](bugs/read_makes_a_rule_purge_the_fleets_only_tag.md) | Looking up a neighbour's tag made `retain` purge the fleet's own |
 | [read_of_the_disk_clears_a_peers_complaint](bugs/read_of_the_disk_clears_a_peers_complaint.md) | A scrub or `verify` cleared a peer's complaint |
 | [read_only_folder_defeats_cache_cap](bugs/read_only_folder_defeats_cache_cap.md) | Without root, a folder's mode defeated the cache cap or the survey |
+| [reasons_name_another_teams_start](bugs/reasons_name_another_teams_start.md) | A team was shown the id of another's start, and the name of another's base |
 | [reboot_deletes_pods_on_a_version_in_memory](bugs/reboot_deletes_pods_on_a_version_in_memory.md) | A reboot got Pods on a version in memory deleted as damaged |
 | [reboot_with_a_new_address_is_refused](bugs/reboot_with_a_new_address_is_refused.md) | A machine that rebooted with a new address, store or order of cards was refused |
 | [recalled_detach_never_unloads](bugs/recalled_detach_never_unloads.md) | A detach that came to light after a restore unloaded nothing |
@@ -701,15 +761,19 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [refusal_hides_a_rolls_claim](bugs/refusal_hides_a_rolls_claim.md) | A refusal said that no GPU was free, while a roll kept one |
 | [refused_adapter_stops_the_server](bugs/refused_adapter_stops_the_server.md) | An adapter that vLLM refused got the healthy server stopped |
 | [refused_forget_lands_late](bugs/refused_forget_lands_late.md) | A refused `forget` forgot the machine a moment later |
+| [refused_pod_goes_without_events](bugs/refused_pod_goes_without_events.md) | A refused Pod went without events |
+| [refused_reload_is_blamed_on_an_adapter](bugs/refused_reload_is_blamed_on_an_adapter.md) | A refused reload was blamed on a sound adapter |
 | [refused_restore_marks_the_cluster_lost](bugs/refused_restore_marks_the_cluster_lost.md) | A refused restore told the origin that the backup's cluster was lost |
 | [refused_retire_lands_late](bugs/refused_retire_lands_late.md) | A refused `retire` retired the version later |
 | [refused_stop_takes_effect](bugs/refused_stop_takes_effect.md) | A refused stop still stopped a lost replica's server |
 | [rejoined_site_retires_for_others](bugs/rejoined_site_retires_for_others.md) | What a removed site retired for itself was retired elsewhere once it had joined again |
 | [rejoined_site_spreads_its_purge](bugs/rejoined_site_spreads_its_purge.md) | A site that joined again made another import live versions as purged |
 | [rejoining_after_a_flood_is_slow](bugs/rejoining_after_a_flood_is_slow.md) | After many refused starts, a controller took most of a minute to rejoin |
+| [relabelled_pod_is_evicted_for_no_damage](bugs/relabelled_pod_is_evicted_for_no_damage.md) | A Pod whose rank was corrected was deleted as damaged |
 | [relaunch_waits_for_a_whole_read](bugs/relaunch_waits_for_a_whole_read.md) | A direct reader's relaunch waits for a whole read of its copy |
 | [relaunched_prestart_answers_without_weights](bugs/relaunched_prestart_answers_without_weights.md) | A relaunched prestarted replica answered with no weights |
 | [released_keep_fails_a_start](bugs/released_keep_fails_a_start.md) | A start failed for a kept copy that had just been released |
+| [reload_answers_the_old_name_from_new_weights](bugs/reload_answers_the_old_name_from_new_weights.md) | A reloading vLLM answered for the old version from the new weights |
 | [reload_fails_where_the_store_is_in_view](bugs/reload_fails_where_the_store_is_in_view.md) | A reload stopped an early server whose store lay in an exposed folder |
 | [reload_keeps_an_adapter_that_no_longer_fits](bugs/reload_keeps_an_adapter_that_no_longer_fits.md) | A reloaded vLLM stayed listed with an adapter that it would refuse |
 | [reload_keeps_the_old_dense_layer](bugs/reload_keeps_the_old_dense_layer.md) | A reloaded embedder kept its old Dense layer |
@@ -717,6 +781,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [reload_passes_on_a_rolled_back_cache](bugs/reload_passes_on_a_rolled_back_cache.md) | After reloads, a new server inherited a rolled-back release's entries |
 | [reload_wait_never_ends_on_a_lost_file](bugs/reload_wait_never_ends_on_a_lost_file.md) | `scale --reload --wait` never ended if the origin had lost a file |
 | [removed_founder_purges_the_fleets_files](bugs/removed_founder_purges_the_fleets_files.md) | A removed founder deleted what it had saved before it had a name |
+| [removed_guest_calls_a_version_unknown](bugs/removed_guest_calls_a_version_unknown.md) | A removed guest called a saved version unknown |
 | [removed_site_forgets_listed_versions](bugs/removed_site_forgets_listed_versions.md) | A removed site called a version unknown that it had just listed |
 | [removed_site_keeps_the_admin_token](bugs/removed_site_keeps_the_admin_token.md) | A removed site's own token was still admin of the site that removed it |
 | [removed_sites_revocation_stops_the_fleets_publisher](bugs/removed_sites_revocation_stops_the_fleets_publisher.md) | A removed site's revocation stopped the fleet's publishers |
@@ -729,6 +794,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [repair_ignores_a_sound_twin](bugs/repair_ignores_a_sound_twin.md) | A repair ignored a sound file with the same bytes on its own disk |
 | [repair_on_a_full_disk_loses_a_last_file](bugs/repair_on_a_full_disk_loses_a_last_file.md) | A repair on a full disk lost the last bytes of a file |
 | [repaired_version_still_blocks_eviction](bugs/repaired_version_still_blocks_eviction.md) | Starts were refused for 30 s for a loss that had been repaired |
+| [repeated_attach_unloads_every_replica](bugs/repeated_attach_unloads_every_replica.md) | Each repeat of a refused `attach` cost one more replica the old adapter |
 | [repeated_revocation_hits_the_next_key](bugs/repeated_revocation_hits_the_next_key.md) | Repeating a lost revocation could revoke the machine's next key |
 | [repeated_rollback_goes_forward](bugs/repeated_rollback_goes_forward.md) | A repeated `rollback` returned to the bad release |
 | [repeated_stop_hits_newer_starts](bugs/repeated_stop_hits_newer_starts.md) | A repeated stop hit newer starts after the clock was set back |
@@ -738,12 +804,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [replaced_folder_stays_open](bugs/replaced_folder_stays_open.md) | A server could read a replaced credentials folder for good |
 | [replaced_store_stays_open](bugs/replaced_store_stays_open.md) | After the store was replaced, a server could change other pinned copies |
 | [replacement_forgets_settings](bugs/replacement_forgets_settings.md) | A new controller got the settings of `init` |
+| [reprieved_replica_is_given_no_adapter](bugs/reprieved_replica_is_given_no_adapter.md) | A replica whose stop was called off got no adapter for two minutes |
 | [republished_version_is_lost_by_a_restore](bugs/republished_version_is_lost_by_a_restore.md) | A restore lost versions that had been published again |
 | [rescue_waits_behind_a_plain_warm](bugs/rescue_waits_behind_a_plain_warm.md) | A rescue waited behind a plain `warm`, and missed a deadline |
 | [reservation_stays_on_the_wrong_machine](bugs/reservation_stays_on_the_wrong_machine.md) | A wide replica was passed on the machine that emptied |
 | [resident_copy_on_rotten_disk](bugs/resident_copy_on_rotten_disk.md) | Rot beneath sound pages reached a server |
 | [restart_during_a_stop_falsifies_the_reason](bugs/restart_during_a_stop_falsifies_the_reason.md) | A restart during a stop falsified the reason |
 | [restart_keeps_a_pod_whose_files_are_gone](bugs/restart_keeps_a_pod_whose_files_are_gone.md) | After an agent's restart, a budget kept a Pod whose files had been deleted |
+| [restart_passes_on_a_rolled_back_cache](bugs/restart_passes_on_a_rolled_back_cache.md) | After an agent's restart, new servers got the cache that a rolled-back reload had written to |
 | [restarted_agent_keeps_a_cancelled_deadline](bugs/restarted_agent_keeps_a_cancelled_deadline.md) | A restarted agent stopped its servers for a drain that was called off |
 | [restarted_container_reads_older_rot](bugs/restarted_container_reads_older_rot.md) | A restarted container read rot that was older than its restart |
 | [restarted_peer_serves_a_forgotten_machine](bugs/restarted_peer_serves_a_forgotten_machine.md) | A restarted agent served a forgotten machine |
@@ -760,16 +828,23 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restore_drops_kept_copies](bugs/restore_drops_kept_copies.md) | A restore dropped `warm --keep` |
 | [restore_forgets_which_certificate_to_refuse](bugs/restore_forgets_which_certificate_to_refuse.md) | After a restore, etcd accepted a replaced controller's certificate |
 | [restore_hides_the_cause_of_a_loss](bugs/restore_hides_the_cause_of_a_loss.md) | The fault suite missed an operator's word when a restore followed |
+| [restore_in_an_upgrade_loads_a_namesakes_adapter](bugs/restore_in_an_upgrade_loads_a_namesakes_adapter.md) | Around an upgrade, a restore loaded a deleted deployment's adapter into its namesake's server |
 | [restore_in_upgrade_shuts_out_old_controllers](bugs/restore_in_upgrade_shuts_out_old_controllers.md) | A restore during an upgrade shut out the older controllers |
+| [restore_lets_a_team_pass_its_quota](bugs/restore_lets_a_team_pass_its_quota.md) | After a restore, a gated Pod took its team past its quota |
 | [restore_lists_dead_endpoints](bugs/restore_lists_dead_endpoints.md) | Just after a restore, `endpoints` listed the backup's replicas, or none |
+| [restore_loads_a_detached_attachment](bugs/restore_loads_a_detached_attachment.md) | A restore loaded an attachment that had been detached |
 | [restore_loads_a_retired_adapter](bugs/restore_loads_a_retired_adapter.md) | A restore loaded a retired adapter |
+| [restore_loses_a_cordon](bugs/restore_loses_a_cordon.md) | A restore lost the cordons and drains since its backup |
+| [restore_makes_a_rule_purge_the_newer_tag](bugs/restore_makes_a_rule_purge_the_newer_tag.md) | After a restore, or in a fleet, `retain` purged the tag that was published last |
 | [restore_narrows_attachments](bugs/restore_narrows_attachments.md) | A restore unloaded an adapter that had been given to all replicas |
+| [restore_offers_draining_servers](bugs/restore_offers_draining_servers.md) | Servers that were draining returned to the endpoints after a restore |
 | [restore_preempts_for_a_count_of_the_past](bugs/restore_preempts_for_a_count_of_the_past.md) | A restore preempted servers for the backup's count |
 | [restore_retires_what_another_cluster_retired](bugs/restore_retires_what_another_cluster_retired.md) | A restore into a new cluster retired what an earlier cluster had retired |
 | [restore_says_that_machines_restarted](bugs/restore_says_that_machines_restarted.md) | Starts that were stopped since the backup were blamed on their machines |
 | [restore_starts_the_backups_release](bugs/restore_starts_the_backups_release.md) | A restore started the backup's release above the count |
 | [restore_still_drops_a_keep](bugs/restore_still_drops_a_keep.md) | A restore still dropped `warm --keep` in two cases |
 | [restore_stops_a_group_that_reloads](bugs/restore_stops_a_group_that_reloads.md) | A restore stopped a group that was reloading |
+| [restore_stops_an_anywhere_server_on_a_new_machine](bugs/restore_stops_an_anywhere_server_on_a_new_machine.md) | A restore stopped a server of `--anywhere` whose machine had enrolled after the backup |
 | [restore_stops_servers_of_old_drain](bugs/restore_stops_servers_of_old_drain.md) | A restore brought back an old drain |
 | [restore_suspends_a_valid_pass](bugs/restore_suspends_a_valid_pass.md) | One site's restore failed a valid token's upload through another |
 | [restore_swaps_one_replicas_adapter](bugs/restore_swaps_one_replicas_adapter.md) | A restore replaced one replica's adapter with another's |
@@ -827,10 +902,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [rule_purges_the_tag_just_published](bugs/rule_purges_the_tag_just_published.md) | `retain` purged the tag that had just been published |
 | [rule_retires_a_tag_in_use](bugs/rule_retires_a_tag_in_use.md) | A rule retired a tag that another site had just started |
 | [runbook_undoes_a_promotion](bugs/runbook_undoes_a_promotion.md) | The restore runbook's `scale` undid a promotion |
+| [running_pods_start_is_queued_for_ever](bugs/running_pods_start_is_queued_for_ever.md) | A running Pod's start stayed queued |
 | [runtimes_are_not_read_again](bugs/runtimes_are_not_read_again.md) | A failed read of the runtimes file was never repeated |
 | [sabotages_missed_and_staging_loop](bugs/sabotages_missed_and_staging_loop.md) | Three sabotages were missed, and a fault run crashed on a link in `staging` |
 | [safetensors_save_in_progress_is_saved](bugs/safetensors_save_in_progress_is_saved.md) | A checkpoint that was still being written was saved as a mix of two |
 | [salvage_gives_up_after_an_outage](bugs/salvage_gives_up_after_an_outage.md) | One outage ended the attempt to make a copy from its remains |
+| [same_purge_is_called_a_different_request](bugs/same_purge_is_called_a_different_request.md) | A repeat of a refused purge was called a different request |
 | [save_ignores_unknown_fields](bugs/save_ignores_unknown_fields.md) | A mistyped field saved a version with the wrong GPU count |
 | [save_refused_as_late_is_saved](bugs/save_refused_as_late_is_saved.md) | A save that was refused as late took its name |
 | [saved_version_is_purged_by_an_old_fact](bugs/saved_version_is_purged_by_an_old_fact.md) | A purged name was saved again, and then purged with no request |
@@ -838,18 +915,23 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [scaling_in_a_new_cluster_empties_the_endpoints](bugs/scaling_in_a_new_cluster_empties_the_endpoints.md) | In a new cluster, setting a count emptied a deployment's endpoints |
 | [scrub_sticks_on_a_busy_copy](bugs/scrub_sticks_on_a_busy_copy.md) | The scrub never reached some copies |
 | [second_clone_takes_idle_machines_name](bugs/second_clone_takes_idle_machines_name.md) | A machine remembered only its last clone's address |
+| [second_host_takes_a_nodes_name](bugs/second_host_takes_a_nodes_name.md) | A second host took a Node's name during an upgrade |
 | [second_restore_locks_out_the_fleet](bugs/second_restore_locks_out_the_fleet.md) | A second restore in a new cluster, with the origin away, locked out every machine |
+| [second_restore_starts_a_retired_version](bugs/second_restore_starts_a_retired_version.md) | A second restore, or an accepted loss, started retired versions while the origin was away |
 | [second_rollback_of_a_canary_goes_back_two](bugs/second_rollback_of_a_canary_goes_back_two.md) | A repeated `rollback` of a canary went back two releases |
 | [secret_behind_a_turned_link_is_readable](bugs/secret_behind_a_turned_link_is_readable.md) | A secret behind a link that was turned stayed readable |
 | [secret_that_becomes_a_link_is_readable](bugs/secret_that_becomes_a_link_is_readable.md) | A hidden file that was replaced by a link could be read under root |
+| [served_version_in_memory_stays_off_a_full_disk](bugs/served_version_in_memory_stays_off_a_full_disk.md) | A version in memory was served with nothing on the disk, beside idle copies |
 | [server_keeps_deleted_shared_memory](bugs/server_keeps_deleted_shared_memory.md) | A server kept deleted shared memory allocated |
 | [server_reads_the_join_token_file](bugs/server_reads_the_join_token_file.md) | Servers could read the join token |
 | [server_reads_the_next_join_token](bugs/server_reads_the_next_join_token.md) | Running servers could read a join token in the agent's folder |
 | [server_that_never_listens_is_listed](bugs/server_that_never_listens_is_listed.md) | A server that never opened its port was an endpoint |
+| [servers_of_no_team_share_models_code](bugs/servers_of_no_team_share_models_code.md) | One model's code ran in another model's server |
 | [servers_read_a_controllers_keys](bugs/servers_read_a_controllers_keys.md) | Servers could read the keys of a controller on their host |
 | [servers_share_the_agents_caches](bugs/servers_share_the_agents_caches.md) | One team's server left code that another team's server ran |
 | [settled_before_last_good](bugs/settled_before_last_good.md) | A wait returned before its release was the one to go back to |
 | [seven_of_eight_ranks_are_saved](bugs/seven_of_eight_ranks_are_saved.md) | Seven of eight ranks were saved |
+| [shared_gpus_escape_a_quota](bugs/shared_gpus_escape_a_quota.md) | MIG devices escaped a quota |
 | [short_life_cuts_a_trial](bugs/short_life_cuts_a_trial.md) | A short life after long ones, or a change of leader, cut a trial short |
 | [short_silence_takes_a_rolling_groups_room](bugs/short_silence_takes_a_rolling_groups_room.md) | A silence of seconds gave a rolling group's GPUs away |
 | [shown_halt_is_lifted_without_evidence](bugs/shown_halt_is_lifted_without_evidence.md) | A shown halt was lifted by `retire --force` or by set-aside machines |
@@ -863,6 +945,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [slow_clock_ages_a_republished_tag](bugs/slow_clock_ages_a_republished_tag.md) | A slow clock made a rule purge the newest tag |
 | [slow_clock_finishes_part_of_a_call](bugs/slow_clock_finishes_part_of_a_call.md) | A client with a slow clock finished only part of a large call |
 | [slow_clock_lets_a_purge_through_after_a_restore](bugs/slow_clock_lets_a_purge_through_after_a_restore.md) | After a restore by a slow clock, a purge deleted a serving version |
+| [slow_controller_is_blamed_on_the_origin](bugs/slow_controller_is_blamed_on_the_origin.md) | A slow controller had a well origin called unavailable |
 | [slow_daemon_leaves_a_dead_server_listed](bugs/slow_daemon_leaves_a_dead_server_listed.md) | A dead server stayed listed while its daemon was slow |
 | [slow_freeing_passes_the_cap](bugs/slow_freeing_passes_the_cap.md) | The disk cap was passed, or counted wrongly |
 | [slow_holder_never_vouches](bugs/slow_holder_never_vouches.md) | A holder whose disk read under 100 MB/s could never vouch |
@@ -874,6 +957,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [slow_share_stops_every_opening](bugs/slow_share_stops_every_opening.md) | Vetting whole mounts stopped a root server on a slow share, and refused it ordinary files |
 | [small_deployment_never_rolls_back](bugs/small_deployment_never_rolls_back.md) | A small deployment was never rolled back |
 | [small_part_takes_the_large_parts_machine](bugs/small_part_takes_the_large_parts_machine.md) | A group that fits was refused with `no_disk_space` |
+| [sound_adapter_fails_in_step_with_a_bad_one](bugs/sound_adapter_fails_in_step_with_a_bad_one.md) | A sound adapter failed for ever in step with a bad one |
 | [sound_copy_holds_up_a_rescue](bugs/sound_copy_holds_up_a_rescue.md) | A spot drain copied a sound version first, and lost the one that the origin had lost |
 | [sound_images_are_refused](bugs/sound_images_are_refused.md) | An image was refused if its model's files were links to another folder |
 | [sound_machine_idles_beside_a_killer](bugs/sound_machine_idles_beside_a_killer.md) | A deployment stayed on a machine that ended every server, while a sound one idled |
@@ -882,6 +966,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [source_is_read_from_the_origins_account](bugs/source_is_read_from_the_origins_account.md) | A source was read from the origin's account |
 | [source_that_keeps_breaking_never_fails](bugs/source_that_keeps_breaking_never_fails.md) | A source that kept breaking never counted as too slow |
 | [source_token_goes_with_the_origins_keys](bugs/source_token_goes_with_the_origins_keys.md) | A source's session token was sent with the origin's keys |
+| [source_url_with_a_lost_part](bugs/source_url_with_a_lost_part.md) | A source's URL that had lost a part meant another source |
 | [source_variables_break_the_origin](bugs/source_variables_break_the_origin.md) | The variables for a source also applied to the origin |
 | [spent_body_key_gives_up_nothing](bugs/spent_body_key_gives_up_nothing.md) | A deployment's write whose own key is spent gives up no other call |
 | [split_catalog_drops_later_writes](bugs/split_catalog_drops_later_writes.md) | Controllers that `accept-loss` left out went on acknowledging writes |
@@ -915,11 +1000,15 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [step_2_revives_the_backups_halt](bugs/step_2_revives_the_backups_halt.md) | Setting the version again revived the backup's halt |
 | [stop_after_delete_cuts_drain](bugs/stop_after_delete_cuts_drain.md) | A stop after `scale --delete` cut the drain short |
 | [stop_by_version_is_undone_by_adoption](bugs/stop_by_version_is_undone_by_adoption.md) | After a restore, an adoption undid a stop by version |
+| [stop_by_version_misses_a_lost_anywhere_start](bugs/stop_by_version_misses_a_lost_anywhere_start.md) | A stop by version missed the lost starts of `anywhere` |
 | [stop_by_version_misses_a_lost_server](bugs/stop_by_version_misses_a_lost_server.md) | A stop by version missed lost servers |
+| [stop_by_version_passes_over_lost_starts](bugs/stop_by_version_passes_over_lost_starts.md) | A stop by version passed over lost starts of `--anywhere` |
 | [stop_of_a_lost_anywhere_start_stops_nothing](bugs/stop_of_a_lost_anywhere_start_stops_nothing.md) | A stop of a lost start of `anywhere` stopped nothing |
 | [stop_that_meets_a_death_is_undone](bugs/stop_that_meets_a_death_is_undone.md) | A stop that met its machine's death was undone by an adoption |
+| [stop_wait_passes_over_a_lost_server](bugs/stop_wait_passes_over_a_lost_server.md) | A stop's wait was wrong about lost servers, in both ways |
 | [stop_wait_succeeds_while_a_lost_server_runs](bugs/stop_wait_succeeds_while_a_lost_server_runs.md) | `stop --wait` succeeded while a lost server ran |
 | [stopped_anywhere_start_moves](bugs/stopped_anywhere_start_moves.md) | A start of `anywhere` changed its machine after it was `stopping` |
+| [stopped_downloads_pass_for_whole](bugs/stopped_downloads_pass_for_whole.md) | Some stopped downloads passed for whole models |
 | [stopped_from_pretrained_is_saved](bugs/stopped_from_pretrained_is_saved.md) | A snapshot whose `from_pretrained` was stopped in its weights was saved as a version |
 | [stopped_pod_has_no_reason](bugs/stopped_pod_has_no_reason.md) | A Pod's start stayed `stopping` with no reason |
 | [store_keeps_disk_full_without_controllers](bugs/store_keeps_disk_full_without_controllers.md) | An agent that restarted without controllers let its disk fill |
@@ -939,6 +1028,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [takeover_purges_the_old_clusters_files](bugs/takeover_purges_the_old_clusters_files.md) | A cluster that had taken over purged the files of the old one, which was back at work |
 | [takeover_stops_a_group_that_enrols_slowly](bugs/takeover_stops_a_group_that_enrols_slowly.md) | A takeover stopped groups whose machines had yet to enrol again |
 | [team_is_told_other_deployments_names](bugs/team_is_told_other_deployments_names.md) | A team was told the names of deployments of no team |
+| [teams_dry_run_passes_a_forbidden_name](bugs/teams_dry_run_passes_a_forbidden_name.md) | A team's dry run passed a name that it may not publish |
 | [teams_stop_misses_replicas_in_a_guest](bugs/teams_stop_misses_replicas_in_a_guest.md) | A team's stop by version stopped nothing in a guest |
 | [test_bucket_loses_its_port](bugs/test_bucket_loses_its_port.md) | The tests' S3 server lost one of its ports |
 | [test_counts_a_hedge_as_a_restart](bugs/test_counts_a_hedge_as_a_restart.md) | A test took a repeated request for a fetch that began again |
@@ -981,14 +1071,17 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [unfinished_hub_download_is_saved](bugs/unfinished_hub_download_is_saved.md) | A folder that Hugging Face's downloader was still filling was saved |
 | [unfinished_rclone_copy_is_saved](bugs/unfinished_rclone_copy_is_saved.md) | A copy that rclone had not finished was saved |
 | [unfinished_snapshot_in_an_image_is_saved](bugs/unfinished_snapshot_in_an_image_is_saved.md) | An unfinished snapshot in an image or a bucket was saved with no weights |
+| [ungathered_shards_are_saved](bugs/ungathered_shards_are_saved.md) | A model that was not gathered passed in shards, or with whole norms |
 | [unit_cannot_read_the_boards_uuid](bugs/unit_cannot_read_the_boards_uuid.md) | Under the unit, a machine with bonded cards was refused after a reboot |
 | [unlabelled_node_loses_its_name](bugs/unlabelled_node_loses_its_name.md) | A second host could take the name of a Node that had enrolled under 0.5.0 |
 | [unlistable_copy_stops_all_starts](bugs/unlistable_copy_stops_all_starts.md) | One copy whose folder could not be listed failed the machine's other starts |
 | [unread_endpoint_streams_fill_memory](bugs/unread_endpoint_streams_fill_memory.md) | Unread streams of endpoints filled a controller's memory |
 | [unread_replies_hold_memory](bugs/unread_replies_hold_memory.md) | Callers that did not read a long list filled a controller's memory |
 | [unreadable_note_fails_a_publish](bugs/unreadable_note_fails_a_publish.md) | A hidden note that could not be read failed the publish, whatever the options |
+| [unreadable_stranger_passes_for_the_server](bugs/unreadable_stranger_passes_for_the_server.md) | An unreadable stranger on a server's port passed for the server |
 | [unrenamable_copy_is_deleted_unconfirmed](bugs/unrenamable_copy_is_deleted_unconfirmed.md) | A damaged copy whose folder could not be renamed was deleted |
 | [unrepeated_report_after_a_silence](bugs/unrepeated_report_after_a_silence.md) | A controller that started during a machine's silence never got its report |
+| [unstarted_group_is_failed_while_a_member_may_run](bugs/unstarted_group_is_failed_while_a_member_may_run.md) | A group that never ran was `failed` while a member could run |
 | [unused_volume_blocks_adoption](bugs/unused_volume_blocks_adoption.md) | A Pod ran on with no start after its pin file was lost |
 | [unused_with_is_refused](bugs/unused_with_is_refused.md) | A `--with` that 0.5.0 took was refused |
 | [unwitting_removed_site_purges_for_all](bugs/unwitting_removed_site_purges_for_all.md) | What a removed site purged before it had heard of its removal was purged in the whole fleet |
@@ -1014,6 +1107,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [version_counts_dead_copies](bugs/version_counts_dead_copies.md) | A version showed copies that were all on dead machines |
 | [vllm_group_meets_on_loopback](bugs/vllm_group_meets_on_loopback.md) | `vllm-group` could not start on machines whose own name is 127.0.1.1 |
 | [vm_clone_passes_for_a_reboot](bugs/vm_clone_passes_for_a_reboot.md) | A virtual machine's clone passed for its reboot |
+| [wait_fails_for_a_roll_that_another_site_feeds](bugs/wait_fails_for_a_roll_that_another_site_feeds.md) | `scale --wait` failed for a roll that another site fed |
 | [wait_fails_on_a_past_crash_loop](bugs/wait_fails_on_a_past_crash_loop.md) | `scale --wait` failed with a crash loop that was over |
 | [wait_fails_on_past_failures](bugs/wait_fails_on_past_failures.md) | `scale --wait` failed at once on failures that were long over |
 | [wait_succeeds_after_its_group_size_was_undone](bugs/wait_succeeds_after_its_group_size_was_undone.md) | A wait succeeded after its group size was undone |
