@@ -141,6 +141,10 @@ def count_gpus(resources: Mapping[str, str] | None, kind: re.Pattern[str] = _GPU
     return min(MAX_GPUS, sum(map(_count, amounts)))
 
 
+def count_gpu_shares(resources: Mapping[str, str] | None) -> int:
+    return count_gpus(resources, _GPU_SHARES)
+
+
 def _count(amount: str) -> int:
     """Parses a quantity of GPUs, or gives MAX_GPUS if it cannot.
 

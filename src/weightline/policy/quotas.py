@@ -189,7 +189,7 @@ def _widest(deployment: Deployment) -> StartSpec:
 def _in_doubt(code: Code, team: str, quota: int) -> Reason:
     message = (
         f"this might take the team {team} beyond its quota of {quota}, since some machines have yet to say "
-        "what they run after a restore; wait for them, or `declare-dead` any that is gone"
+        "what they run after a restore; wait for the silent ones, or `declare-dead` any that is gone"
     )
     return Reason(code, message, OVER_QUOTA)
 

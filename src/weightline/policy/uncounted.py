@@ -33,7 +33,7 @@ class Uncounted:
 
 
 def _most_gpus(machine: Machine) -> int:
-    """A Kubernetes node that has no whole GPUs may have any number of shares."""
+    """A Kubernetes node that was never described may have any number."""
     if not machine.spec.kubernetes:
         return machine.spec.gpus
-    return (machine.node and machine.node.gpus) or MAX_GPUS
+    return machine.node.gpus + machine.node.gpu_shares if machine.node else MAX_GPUS

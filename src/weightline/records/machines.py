@@ -73,6 +73,8 @@ class Node(Data):
     """The groups of Pods that list it but that it does not suit, and those that it suits unlisted."""
     deleted: bool = False
     """Kubernetes has no Node of its name."""
+    gpu_shares: int = 0
+    """Its MIG devices and time slices. Only quotas count them."""
 
 
 class Duty(StrEnum):

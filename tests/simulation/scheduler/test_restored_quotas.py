@@ -63,3 +63,13 @@ def test_a_new_deployment_gets_what_the_late_machine_leaves_of_the_quota(
     fleet.submit(commands.DeclareDead(("m0",))) if is_gone else fleet.cut.clear()
     fleet.run(5)
     assert len(fleet.catalog.starts_of_deployment["t/chat"]) == replicas
+
+
+@pytest.mark.xfail(strict=True, reason="a machine that the backup lacks is awaited only for the first 15 s")
+def test_a_machine_that_joined_after_the_backup_and_reports_late_leaves_its_team_within_quota() -> None:
+    fleet = restored_without_m0(quota=4, in_backup=False)
+    fleet.run(60)
+    start(fleet, 2)
+    fleet.cut.clear()
+    fleet.run(5)
+    assert fleet.catalog.quotas.used("t") <= 4

@@ -91,7 +91,7 @@ async def allow_versions(api: Api, body: pods.AccessBody, key: str | None) -> po
 @routes("PATCH /v1/kubernetes/nodes", "gate", Lane.WRITE)
 async def describe_nodes(api: Api, body: pods.NodesBody, key: str | None) -> pods.Described:
     """Say how many GPUs these machines have for Pods, which groups they suit, and what versions Pods name."""
-    _check_gpus(node.gpus for node in body.nodes.values())
+    _check_gpus(count for node in body.nodes.values() for count in (node.gpus, node.gpu_shares))
     await api.core.submit(DescribeNodes(body.nodes, body.groups, body.dropped, body.needs), key)
     machines = filter(None, map(api.state.machines.get, body.nodes))
     return pods.Described(tuple(machine.name for machine in machines if machine.spec.kubernetes))

@@ -9,7 +9,15 @@ from weightline.kubernetes import objects
 from weightline.kubernetes.gate.constraints import Constraints, NodeFacts
 from weightline.kubernetes.gate.needs import NamedVersions
 from weightline.kubernetes.node import machine_name
-from weightline.kubernetes.pods import count_gpus, gpu_shares_of, gpus_of, has_ended, mounts_a_copy, owner_of
+from weightline.kubernetes.pods import (
+    count_gpu_shares,
+    count_gpus,
+    gpu_shares_of,
+    gpus_of,
+    has_ended,
+    mounts_a_copy,
+    owner_of,
+)
 from weightline.records.machines import Node
 from weightline.records.pods import PodGroup
 
@@ -64,7 +72,8 @@ class Cluster:
         exceptions = tuple(sorted(self._exceptions.get(machine, ())))
         if (node := self.nodes.get(machine)) is None:
             return Node(exceptions=exceptions, deleted=True)
-        return Node(node.uid, max(0, node.gpus - self._used_without_start[node.name]), exceptions)
+        gpus = max(0, node.gpus - self._used_without_start[node.name])
+        return Node(node.uid, gpus, exceptions, gpu_shares=node.gpu_shares)
 
     def suits(self, machine: str, group: str) -> bool:
         known = self._groups.get(group)
@@ -79,13 +88,15 @@ class Cluster:
 
     def set_node(self, node: objects.Node) -> None:
         assert node.metadata.name
+        allocatable = node.status.allocatable if node.status else None
         facts = NodeFacts(
             node.metadata.name,
             node.metadata.uid or "",
             node.metadata.labels or {},
             node.spec.taints or [],
             bool(node.spec.unschedulable),
-            count_gpus(node.status.allocatable if node.status else None),
+            count_gpus(allocatable),
+            count_gpu_shares(allocatable),
         )
         machine = machine_name(facts.name)
         if self.nodes.get(machine) != facts:

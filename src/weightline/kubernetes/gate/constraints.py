@@ -21,6 +21,7 @@ class NodeFacts(Struct, frozen=True):
     taints: list[Taint]
     cordoned: bool
     gpus: int
+    gpu_shares: int = 0
 
 
 class Constraints(Struct, frozen=True):
