@@ -29,7 +29,8 @@ async def test_the_client_finishes_it_under_a_new_key():
         cordoned.update(command.machines)
 
     async def handle(request):
-        api = AsyncMock(core=SimpleNamespace(submit=submit), machine=Mock())
+        catalog = SimpleNamespace(read=AsyncMock(return_value={}))
+        api = AsyncMock(core=SimpleNamespace(submit=submit, catalog=catalog), machine=Mock())
         try:
             await fleet.cordon(api, MachinesBody(tuple(names)), request.headers["Idempotency-Key"])
         except WeightlineError as error:

@@ -1,6 +1,6 @@
 """Calls on more starts or machines than the leader should take in one step."""
 
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import ANY, AsyncMock, Mock
 
 import pytest
 
@@ -12,7 +12,7 @@ from weightline.controller.api.paging import Pacer
 from weightline.policy.scheduler.scheduler import STOP_SLICE
 from weightline.records.commands import CreateStarts, StopStarts
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import StartSpec
+from weightline.records.starts import RefusedCall, StartSpec
 from weightline.records.views import DrainBody
 
 MANY = STOP_SLICE + 100
@@ -61,6 +61,7 @@ def test_a_large_stop_takes_them_all_and_its_late_copy_takes_none_that_came_sinc
 async def test_a_whole_fleet_is_drained_in_slices_unless_one_name_is_unknown():
     names = tuple(f"m{index}" for index in range(250))
     api = AsyncMock(machine=Mock(), pacer=Pacer(), state=Mock(machines={}))
+    api.core.catalog.read.return_value = {}
     await fleet.drain(api, DrainBody(names), "key")
     commands, keys = zip(*(call.args for call in api.core.submit.call_args_list), strict=True)
     assert [command.machines for command in commands] == [(), names[:100], names[100:200], names[200:]]
@@ -68,8 +69,9 @@ async def test_a_whole_fleet_is_drained_in_slices_unless_one_name_is_unknown():
 
     api.core.submit.reset_mock()
     api.machine.side_effect = [*[None] * 249, WeightlineError(Code.UNKNOWN_MACHINE, "unknown")]
-    with pytest.raises(WeightlineError):
+    with pytest.raises(WeightlineError) as refused:
         await fleet.drain(api, DrainBody(names), "key")
     # Only the first slice's key and the call's own are used up, by a command that does nothing.
     submitted = [call.args for call in api.core.submit.call_args_list]
-    assert submitted == [(StopStarts(), "key/0"), (StopStarts(), "key")]
+    spent = StopStarts(spent_on=RefusedCall(ANY, refused.value.reason))
+    assert submitted == [(spent, "key/0"), (StopStarts(), "key")]

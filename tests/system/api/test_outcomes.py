@@ -1,6 +1,6 @@
 """A write's reply tells what that write did, and a copy of it that comes late changes nothing."""
 
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import ANY, AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -11,6 +11,7 @@ from weightline.client import Code, WeightlineError
 from weightline.client.controllers import Controllers
 from weightline.controller.api.fleet import SLICE, forget
 from weightline.records.commands import StopStarts
+from weightline.records.starts import RefusedCall, Request
 from weightline.records.views import MachinesBody, VersionBody, VersionView
 
 
@@ -109,7 +110,9 @@ async def test_a_forget_that_the_check_of_copies_refuses_uses_up_its_key(is_late
         raise WeightlineError(Code.CONFLICT, "still being checked", "last_copy_unchecked")
 
     api = AsyncMock(machine=Mock(), state=Mock(starts_on={}, enrolments={}))
-    api.core.departures.confirm, api.core.catalog.read.return_value = confirm, {"key": "used"}
-    with pytest.raises(WeightlineError):
+    api.core.departures.confirm = confirm
+    api.core.catalog.read.return_value = {"key": Request("key", "of another call", ())}
+    with pytest.raises(WeightlineError) as refused:
         await forget(api, MachinesBody(("m0",)), "key")
-    api.core.submit.assert_called_once_with(StopStarts(), "key")
+    spent = StopStarts(spent_on=RefusedCall(ANY, refused.value.reason))
+    api.core.submit.assert_called_once_with(spent, "key")
