@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from matplotlib.image import imread
 from playwright.sync_api import Page, expect, sync_playwright
 
-from tests.support.clusters.local import eventually
+from tests.support.clusters.local import PATIENCE_S, eventually
 from weightline.client import ClusterFile
 from weightline.controller.api.snapshot import BurstRow, MachineRow, Snapshot, VersionRow, WorkRow
 from weightline.records.reports import Phase
@@ -26,6 +26,7 @@ from weightline.records.views import ClusterView, ControllerView
 
 CHROMIUM = shutil.which("chromium")
 needs_chromium = pytest.mark.skipif(CHROMIUM is None, reason="needs chromium on the PATH")
+expect.set_options(timeout=PATIENCE_S * 1000)
 
 
 @contextmanager

@@ -27,7 +27,6 @@ from weightline.client import ClusterFile
 
 __all__ = ["access", "page"]
 pytestmark = needs_chromium
-expect.set_options(timeout=PATIENCE_S * 1000)
 
 FETCHING, SERVING, COPY = "f5b14c", "3ecf9a", "58a6ff"
 MARKUP = '<img src=x onerror="document.title=1">'

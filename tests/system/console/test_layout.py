@@ -11,14 +11,12 @@ from msgspec.structs import replace
 from playwright.sync_api import Page, Route, expect
 
 from tests.support.clusters.console import answer_snapshots, browser_page, made_up_snapshot, needs_chromium
-from tests.support.clusters.local import PATIENCE_S
 from weightline.controller.api.snapshot import BurstRow, WorkRow
 from weightline.controller.api.waits import Column, Quantiles, Waits
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
 
 pytestmark = needs_chromium
-expect.set_options(timeout=PATIENCE_S * 1000)
 
 NOW = 1_800_000_000
 LONG = "a-team-with-a-long-name/llama-3.1-405b-instruct-tuned-for-sql-fp8-dynamic:2027-01-08"

@@ -4,12 +4,11 @@ from playwright.sync_api import expect
 
 from tests.support.clusters.api import Http
 from tests.support.clusters.console import browser_page, needs_chromium
-from tests.support.clusters.local import PATIENCE_S, eventually, publish
+from tests.support.clusters.local import eventually, publish
 from tests.support.clusters.sites import run_in
 from weightline.client import ClusterFile
 
 pytestmark = needs_chromium
-expect.set_options(timeout=PATIENCE_S * 1000)
 
 
 def test_the_page_and_the_metrics_show_each_sites_health_and_the_flows(up):

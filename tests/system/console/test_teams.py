@@ -15,7 +15,6 @@ from weightline.client import ClusterFile
 
 needs_browser = pytest.mark.skipif(CHROMIUM is None, reason="needs chromium on the PATH")
 OTHERS = "2b5a58"
-expect.set_options(timeout=PATIENCE_S * 1000)
 
 
 @pytest.fixture(scope="module")

@@ -126,12 +126,13 @@ def test_counts_and_lists_agree(cluster, page):
         client.update_deployment("chat", version="base:bad", gpus=0, canary=1, min_ready_s=90)
         for words in (
             "canary of 1",
-            "serving base:good",
+            "serving base:good2 replicas",
             "ready after 90 s",
             "earlier base:bad",
             "given up",
         ):
             expect(page.locator("#deployments")).to_contain_text(words)
+        expect(page.locator("#deployments")).not_to_contain_text("previous base:good")
         client.delete_deployment("chat")
 
 

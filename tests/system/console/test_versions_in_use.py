@@ -10,7 +10,6 @@ from tests.support.clusters.local import PATIENCE_S, eventually, publish, run_re
 
 __all__ = ["access", "page"]
 pytestmark = needs_chromium
-expect.set_options(timeout=PATIENCE_S * 1000)
 
 
 @pytest.fixture(scope="module")
