@@ -16,6 +16,18 @@ We tried shorter ones in the simulator, on `sole-victims`, by replacing `read_co
 
 The last row is 0.6.0's whole read in front of the start. It also ends the sharing of one read among custodians and sites, which this workload does not show. It would take ten minutes off an exposure that goes on for as long as no machine holds the version. So the window stays, with an expected failure in `tests/contract/origin/test_old_evidence.py`.
 
+## A reboot takes a version in memory whose base was evicted
+
+The base goes only after the check that any eviction needs, so the reboot costs no more than that eviction would have. Three fixes were built, and all were undone.
+
+| Option | Verdict |
+|---|---|
+| Take an idle version out of memory when its base goes | `test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_reboot` then lost a version that is saved today, since the origin's loss came later and the spare in memory was all that was left |
+| Give the base of a served version its lease | Placement already keeps that room, so it would only refuse starts for the sake of the deltas' few bytes |
+| Write a served version in place of idle copies | [It kept another deployment down](bugs/backing_takes_a_crashed_replicas_room.md), which is worse than the fault |
+
+The expected failure is in `tests/unit/policy/test_in_memory.py`.
+
 ## The deaths of both processes that lock a warm start's pages
 
 The kernel takes a dying process's mappings apart before it closes its descriptors or tells anybody. So no signal can precede the end of the lock. These options were weighed on paper, and none was built.

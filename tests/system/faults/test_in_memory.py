@@ -3,8 +3,6 @@
 from pathlib import Path
 from tempfile import gettempdir
 
-import pytest
-
 from tests.support.clusters.local import PATIENCE_S, eventually, sha256_of_files
 from tests.support.faults.in_memory import MEMORY_BYTES, SIZE, run
 from tests.support.faults.local import flip_byte
@@ -20,10 +18,7 @@ def test_no_fault_gives_a_server_wrong_bytes_or_makes_a_later_release_reach_the_
     assert not run(seed=1)
 
 
-@pytest.mark.parametrize("why", ["kept", "served"])
-def test_a_release_that_is_wanted_after_its_base_has_gone_outlasts_a_power_cut_without_the_origin(
-    tmp_path, why
-):
+def test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_power_cut_without_the_origin(tmp_path):
     base = weights("bf16", SIZE, 1)
     for name, data in {"hot:0": base, "hot:1": nudged(base, 0.02, 2), "cold:0": base[::-1]}.items():
         (tmp_path / name).mkdir()
@@ -34,12 +29,9 @@ def test_a_release_that_is_wanted_after_its_base_has_gone_outlasts_a_power_cut_w
         lab.up(machines=1, controllers=1, disk_bytes=int(1.4 * SIZE), memory_bytes=MEMORY_BYTES)
         with lab.client() as client:
 
-            def stop_all() -> None:
+            def serve(version: str) -> str:
                 client.stop(start.id for start in client.starts(state="running"))
                 eventually(lambda: not list(client.starts(state="running,stopping")))
-
-            def serve(version: str) -> str:
-                stop_all()
                 (start,) = client.wait(client.start(version), PATIENCE_S)
                 assert start.state is State.RUNNING, start.reason
                 return start.model_dir
@@ -51,14 +43,10 @@ def test_a_release_that_is_wanted_after_its_base_has_gone_outlasts_a_power_cut_w
             for version, options in {"hot:0": {}, "hot:1": delta, "cold:0": {}}.items():
                 client.publish(version, tmp_path / version, warm=0, **options)
                 serve(version)
-            eventually(lambda: copies() == {"hot:1": True, "cold:0": False})
-            backing = lab.layout.disk("m0") / layout.copy_path(layout.backing_of("hot:1"))
-            if why == "kept":
-                stop_all()
-                client.warm("hot:1", 1, keep=True)
-                eventually(backing.exists)
             serve("hot:1")
-            eventually(backing.exists)
+            eventually(lambda: copies() == {"hot:1": True, "cold:0": False})
+            client.warm("hot:1", 1, keep=True)
+            eventually((lab.layout.disk("m0") / layout.copy_path(layout.backing_of("hot:1"))).exists)
             lab.fault("kill", "origin")
             lab.fault("power", "m0")
             eventually(lambda: copies() == {"hot:1": False})

@@ -396,6 +396,7 @@ def test_a_purge_removes_what_a_crash_has_left_of_a_delta_or_a_backing(folder):
     assert f"staging/{folder}/head" not in disk.files()
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a spare is written only into free room")
 def test_a_release_that_is_served_with_no_base_is_written_in_place_of_an_idle_copy():
     cluster, _ = serving_with_no_base()
     cluster.run(5)
@@ -404,3 +405,18 @@ def test_a_release_that_is_served_with_no_base_is_written_in_place_of_an_idle_co
     cluster.origin_is_away = True
     assert cluster.state.inventories["m0"].outlasts_reboot("hot:1")
     assert is_made_after_a_reboot(cluster, "hot:1")
+
+
+def test_a_served_release_with_no_base_takes_no_room_from_a_server_that_is_being_replaced():
+    cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
+    for version in ("hot:0", "hot:1"):
+        cluster.cache(version, "m0")
+    first = cluster.start("cold:0", "m0")
+    cluster.run(2)
+    served = cluster.start("hot:1", "m0")
+    cluster.run(2)
+    cluster.submit(commands.StopStarts((first,)))
+    cluster.run(5)
+    second = cluster.start("cold:0", "m0")
+    cluster.run(5)
+    assert [cluster.latest(each).state for each in (served, second)] == [State.RUNNING] * 2

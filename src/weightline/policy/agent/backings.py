@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterator
 
 from msgspec.structs import replace
 
-from weightline.policy.agent.disk_usage import DiskUsage, Eviction, Stage
+from weightline.policy.agent.disk_usage import Eviction, Stage
 from weightline.policy.agent.eviction import Evictor
 from weightline.policy.agent.layout import backed_by, backing_of
 from weightline.policy.agent.needs import Needs
@@ -30,11 +30,10 @@ class Backings:
         for version, each in usage.in_memory.items():
             if each.stage is Stage.LISTED and not self._evictor.is_kept(version, needs):
                 self._spare.add(version)
-                is_at_risk = self._evictor.has_lease(version, needs) and version not in usage.made_from
-                # Otherwise only into room that nobody wants, or it and others would evict each other in turn.
+                # Only into room that nobody wants, or it and other copies would evict each other in turn.
                 is_due = version in baseless and backing_of(version) not in usage.copies
                 is_due = is_due and all(wanted in usage.copies for wanted in (*needs.awaited, *needs.ahead))
-                if is_due and (is_at_risk or _has_room(usage, each.manifest)):
+                if is_due and usage.used_bytes + footprint(each.manifest).total.bytes <= usage.capacity_bytes:
                     yield replace(each.manifest, version=backing_of(version))
             elif each.stage is Stage.LISTED and backing_of(version) not in usage.copies:
                 yield replace(each.manifest, version=backing_of(version))
@@ -51,7 +50,3 @@ class Backings:
             elif not copy:
                 stages.bequeath(backing, manifest)
                 yield manifest
-
-
-def _has_room(usage: DiskUsage, manifest: Manifest) -> bool:
-    return usage.used_bytes + footprint(manifest).total.bytes <= usage.capacity_bytes

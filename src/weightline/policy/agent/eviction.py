@@ -63,7 +63,7 @@ class Evictor:
         if is_backing(version) and version in self._usage.copies:
             # A release that is withdrawn or lost has no lease of its own, and needs its backing most.
             release = self._usage.copies.get(backed_by(version))
-            return not (release and release.stage is Stage.LISTED) or self.has_lease(release.version, needs)
+            return not (release and release.stage is Stage.LISTED) or self.is_kept(release.version, needs)
         of_start = version in needs.pinned or version in needs.awaited
         return of_start or self.is_kept(version, needs) or version in self.beneath_kept
 
