@@ -133,6 +133,7 @@ def test_counts_and_lists_agree(cluster, page):
         ):
             expect(page.locator("#deployments")).to_contain_text(words)
         expect(page.locator("#deployments")).not_to_contain_text("previous base:good")
+        expect(page.locator("#deployments")).not_to_contain_text("previous base:good")
         client.delete_deployment("chat")
 
 
