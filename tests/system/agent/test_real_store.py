@@ -35,8 +35,8 @@ os.link = link
 """
 DEAD_FILE_SERVER = """
 import os, threading
-walk = os.walk
-os.walk = lambda top, *more: threading.Event().wait() if str(top).endswith("/dead") else walk(top, *more)
+listdir = os.listdir
+os.listdir = lambda path=".": threading.Event().wait() if str(path).endswith("/dead/") else listdir(path)
 """
 NOEXEC_MEMORY = """
 import os
