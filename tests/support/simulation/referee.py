@@ -30,6 +30,8 @@ class Referee(CommitChecker):
         self._told_to_stop: set[str] = set()
         self._distrusted: set[str] = set()
         self._stopping: set[str] = set()
+        self._cancelled: set[str] = set()
+        """Stopped while queued, and waiting for a prestarted process to go. These are never launched."""
         self.adopted: dict[str, str] = {}
         """The latest start of each server that has had several."""
 
@@ -54,6 +56,7 @@ class Referee(CommitChecker):
         for launched_as, server in self.agents[machine].servers.items():
             name = self.adopted.get(launched_as, launched_as)
             assert self.placed_on.get(name) == machine, f"{name} runs on {machine} without being placed there"
+            assert name not in self._cancelled, f"{name} was launched though it was stopped while queued"
             if member := server.start.member:
                 peers = [self.placed_on.get(member_id(member.group, r)) for r in range(len(member.hosts))]
                 assert peers == list(member.hosts) and len(peers) == server.start.spec.machines, (
@@ -83,7 +86,11 @@ class Referee(CommitChecker):
         pin = new.name, new.attempt, new.machine, new.incarnation
         if new.launched_as and not old:
             self._check_adoption(new)
-        assert pin in self._pins or new.launched_as, f"{new.name} was placed without a pin"
+        was_queued = old.state is State.QUEUED if old else not new.launched_as
+        if was_queued and new.state is State.STOPPING and new.placed_at is None:
+            self._cancelled.add(new.name)
+        is_excused = new.launched_as or new.name in self._cancelled
+        assert pin in self._pins or is_excused, f"{new.name} was placed without a pin"
         if new.state is State.RUNNING:
             assert new.server_id in self.agents[new.machine].launches, (
                 f"{new.name} is running but was never launched"
