@@ -6,8 +6,8 @@
 
 **Cause.** The failed binding went with its replica, so each retry passed for a first try. Only a refusal kept further replicas from giving up the old version.
 
-**Fix.** After any failed try, no replica gives up the old version until one has loaded the new. A try waits for a starting replica that lacks the old version.
+**Fix.** After any failed try, no replica gives up the old version until one has loaded the new.
 
 **Test.** `tests/unit/policy/scheduler/test_kept_adapters.py`.
 
-**Cost.** A retry waits for the crashed server's replacement.
+**Cost.** A retry waits for the crashed server's replacement. Another `attach` before that serves tries at once, on a further holder.

@@ -6,7 +6,7 @@
 
 **Cause.** A version counted as having no source if this site had no holder.
 
-**Fix.** A site that answers and holds it is a source. Nor is the origin blamed while a fetch advances, as from a delta or a shared file.
+**Fix.** The origin is not blamed while a fetch advances, as from another site, a delta or a shared file.
 
 **Test.** `tests/unit/policy/scheduler/test_supply.py`.
 

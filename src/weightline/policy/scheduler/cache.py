@@ -40,8 +40,6 @@ class SchedulerCache:
         self.revision = 0
         self.epoch = 0
         self.origin_is_away: Callable[[], bool] = lambda: False
-        self.is_held_elsewhere: Callable[[str], bool] = lambda _: False
-        """Whether another site could feed that copy."""
         self.defects = Defects(lambda: self.working_s)
         self._stamps = 0
         self._listeners: dict[type, list[Callable[[Any, Any], None]]] = {k: [] for k in self.state.tables}

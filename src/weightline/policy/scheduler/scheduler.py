@@ -99,7 +99,6 @@ class Scheduler:
         self._rng = rng
         cache = self._cache = SchedulerCache()
         cache.origin_is_away = origin_is_away
-        cache.is_held_elsewhere = lambda copy: bool(self._entrances.neighbours.holders(copy))
         self.state = cache.state
         self.planner = Planner(cache.state, settings.planner, rng, settings.chooser, lambda: cache.working_s)
         cache.listen(Start, lambda old, new: self.planner.start_changed(old, new, cache.now))

@@ -133,3 +133,13 @@ def test_a_replica_whose_stop_is_called_off_during_a_handover_takes_adapters_aga
     fleet.silence(fleet.catalog.starts[holder].machine)
     fleet.run(10)
     assert fleet.routed("sql").keys() == {oldest.name, newest.name} - {holder}
+
+
+def test_a_first_try_does_not_wait_for_a_replica_that_is_starting():
+    fleet = serving_sql(1, 1)
+    fleet.refuses, fleet.loads = lambda *_: False, lambda _: True
+    change(fleet, replicas=2)
+    fleet.run(2)
+    fleet.attach("sql", "a:2", 1)
+    fleet.run(5)
+    assert list(fleet.routed("sql").values()) == ["a:2"]

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from tests.support.policy.deployments import change, chat, deployed, versions
 from tests.support.policy.scheduling import Fleet
 from weightline.policy.sites.entrances import Entrances
-from weightline.records.crossings import Offer
+from weightline.records.crossings import Offer, Outlet
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 
@@ -78,8 +78,19 @@ def test_the_origin_is_not_blamed_while_a_fetch_advances():
     assert chat(fleet).reason is None
 
 
-def test_another_site_makes_up_for_the_origin(monkeypatch):
-    monkeypatch.setattr(type(Entrances().neighbours), "holders", lambda *_: {"there": Offer()})
+def test_a_site_that_cannot_feed_it_costs_no_replica(monkeypatch):
+    monkeypatch.setattr(type(Entrances().neighbours), "holders", lambda *_: {"guest": Offer()})
+    fleet = losing(2)
+    before = fleet.running()
+    change(fleet, version="a:2")
+    fleet.run(60)
+    assert fleet.running() == before and chat(fleet).reason.code is Code.ORIGIN_CHANGED
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing proves another site's copy")
+def test_another_site_makes_up_for_the_origin_where_no_fetch_has_room(monkeypatch):
+    offer = Offer(outlets=(Outlet("there", "m", "gateway:1"),))
+    monkeypatch.setattr(type(Entrances().neighbours), "holders", lambda *_: {"there": offer})
     fleet = losing(2)
     change(fleet, version="a:2")
     fleet.run(60)

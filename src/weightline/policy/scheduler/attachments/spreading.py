@@ -159,11 +159,9 @@ class Spreading:
         free = [each for each in keepers if each.name not in outdated] or [
             each
             for each in (self._with_room() if len(self._failed) <= SPARE_TRIES else ())
-            if each.is_serving or each.state is State.PLACED
-            if each.name not in outdated and each.name not in self._moves.replicas
+            if each.is_serving and each.name not in outdated and each.name not in self._moves.replicas
             if not (inability(self._cache, each) or self._sparing.spares(each))
         ]
-        free.sort(key=lambda each: not each.is_serving)
         return [free[0], *(each for each in keepers if each.name != free[0].name)] if free else keepers
 
     def _load(self, chosen: list[Start], may_try: bool) -> None:

@@ -1,7 +1,6 @@
 """Whether a release's files can be had. No replica is stopped for the sake of one that could not start."""
 
 import math
-from itertools import filterfalse
 
 from weightline.policy.scheduler.deployments.census import Census
 from weightline.policy.scheduler.deployments.context import Context
@@ -15,7 +14,7 @@ REFETCH_WITHIN_S = 150.0
 
 
 class Supply:
-    """A copy on a machine that answers is proof. A source's word counts only if no fetch has room."""
+    """A copy on a machine that answers is proof. The origin's word counts only if no fetch has room."""
 
     def __init__(self, context: Context) -> None:
         self._cache, self._liveness = context.cache, context.liveness
@@ -34,7 +33,7 @@ class Supply:
         return not (is_awaited or now_s - self._fetched_s < REFETCH_WITHIN_S or self.hindrance(spec))
 
     def reason(self, spec: StartSpec, census: Census) -> Reason | None:
-        """None while a fetch advances, since its machine may have the lost file, or make it from a delta."""
+        """None while a fetch advances, as from another site, a delta or a file that its machine has."""
         reports, replicas = self._cache.reports, (*census.old, *census.current)
         asked = ((name, copy) for copy in self._unheld(spec) for start in replicas for name in start.machines)
         works = (work_on(reports.get(name), copy) for name, copy in asked)
@@ -42,7 +41,7 @@ class Supply:
         return None if is_arriving else self.hindrance(spec)
 
     def hindrance(self, spec: StartSpec) -> Reason | None:
-        for copy in filterfalse(self._cache.is_held_elsewhere, self._unheld(spec)):
+        for copy in self._unheld(spec):
             waits = f"no replica is stopped for {copy}, since no machine has it and the origin"
             if (version := self._cache.state.holdable(copy)) and version.origin_broken:
                 return Reason(Code.ORIGIN_CHANGED, f"{waits} has lost a file of it", NO_SOURCE)
