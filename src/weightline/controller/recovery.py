@@ -23,6 +23,7 @@ from weightline.etcd.lasting import Cordon, Detached, Finding, Kept, Lasting, Se
 from weightline.etcd.restored_deployments import late_recalls
 from weightline.origin import neighbours
 from weightline.origin.bucket import Gone
+from weightline.origin.layout import Claim
 from weightline.origin.listing import leave_witness
 from weightline.origin.store import Origin, Saved
 from weightline.origin.tasks import in_parallel
@@ -318,7 +319,8 @@ class Recovery:
                 saved = self._catalog.state.versions
                 retired, purged = each.retired.difference(saved), each.purged.difference(saved)
                 theirs = replace(each.without_keys(), revoked=frozenset(), retired=retired, purged=purged)
-                facts = facts.merged(replace(theirs, settings={}, detached={}, cordons={}))
+                places = {name: at for name, at in each.places.items() if name not in saved}
+                facts = facts.merged(replace(theirs, settings={}, detached={}, cordons={}, places=places))
         return facts
 
     async def _save(self, versions: list[Saved], facts: Lasting) -> None:
@@ -545,6 +547,9 @@ def _commands_for(facts: Lasting, state: CatalogState, generation: int) -> Itera
             yield commands.RetireVersion(name, force=True)
         if name in facts.purged and not state.versions[name].purged:
             yield commands.PurgeVersion(name)
+    for name, place in sorted(facts.places.items()):
+        if (version := state.versions.get(name)) and not (version.republished_at or version.retired):
+            yield replace(Claim.of(version).to_save(0), republished_at=place)
     for name, credential in sorted(facts.revoked):
         known = state.enrolments.get(name)
         if known is None or (known.credential is None and credential not in known.revoked):

@@ -111,8 +111,6 @@ def reconcile(
 
 def _version(version: Version, facts: Lasting) -> Version:
     name, version = version.name, replace(version, after_restore=False)
-    if version.taken_in_at and name in facts.places:
-        version = replace(version, republished_at=facts.places[name], taken_in_at=0.0)
     if name in facts.purged and not version.purged:
         return replace(version, retired=True, warm=0, keep=0, purged=True, origin_broken=False, damage=())
     if name in facts.retired and not version.retired:

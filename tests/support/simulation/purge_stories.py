@@ -3,6 +3,8 @@
 import asyncio
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from tests.support.simulation.fleet_stories import STORIES, Story, _cause_of
 from tests.support.simulation.fleet_stories import tell as tell_any
 from tests.support.simulation.fleets import SimulatedSite
@@ -11,6 +13,7 @@ from weightline.controller.api import retention, saving, versions
 from weightline.etcd import lasting
 from weightline.origin import layout
 from weightline.policy.retention import ORDER_UNKNOWN
+from weightline.policy.scheduler import versions as scheduling
 from weightline.records import commands
 from weightline.records.retention import RetentionBody
 from weightline.records.views import VersionBody
@@ -184,6 +187,37 @@ async def a_neighbours_tag_that_is_only_read_displaces_none(world: SharedNames) 
     assert "m:2" in a.state.versions and _purged_in(a) == []
 
 
+async def _publish_last_what_was_looked_up(world: SharedNames, loses_writes: bool = False) -> None:
+    """The neighbour has the name of one of the fleet's sites."""
+    a, _ = await _pair(world)
+    blank = (staging := await _cluster(world, "staging")).leader.core.sites.home.blank_record()
+    await staging.confirm(commands.DescribeSite(blank, "b", "", None, False))
+    await _save(world, staging, "m:2")
+    await a.insist(lambda core: core.names.make_known(["m:2"]))
+    backup = await a.back_up()
+    for name in ("m:3", "m:2"):
+        await _save(world, a, name)
+    if loses_writes:
+        await a.restore(backup)
+        await asyncio.sleep(QUIET_S)
+    await _retain(a, 1)
+    assert "m:1" in _purged_in(a) and "m:2" not in _purged_in(a)
+
+
+async def a_publish_places_a_tag_that_was_looked_up_before(world: SharedNames) -> None:
+    await _publish_last_what_was_looked_up(world)
+
+
+async def a_publish_keeps_its_place_if_the_backup_has_only_the_look(world: SharedNames) -> None:
+    await _publish_last_what_was_looked_up(world, loses_writes=True)
+
+
+async def a_publish_places_a_tag_that_the_last_release_looked_up(world: SharedNames) -> None:
+    save = scheduling.save
+    with patch.object(scheduling, "save", lambda cache, asked: save(cache, replace(asked, taken_in_at=0.0))):
+        await _publish_last_what_was_looked_up(world)
+
+
 async def a_purge_can_be_repeated_while_a_site_is_away(world: SharedNames) -> None:
     a, _ = await _pair(world)
     await _purge(a, "m:1")
@@ -193,12 +227,15 @@ async def a_purge_can_be_repeated_while_a_site_is_away(world: SharedNames) -> No
     assert again.unheard == ("b",)
 
 
-async def publishing_a_tag_again_in_another_site_does_not_move_it(world: SharedNames) -> None:
+async def publishing_a_tag_again_in_another_site_displaces_none(world: SharedNames) -> None:
     a, b = await _pair(world)
     await _save(world, a, "m:2")
     await _save(world, b, "m:1")
     await _retain(a, 1)
-    assert _purged_in(a) == ["m:1"]
+    assert _purged_in(a) == []
+    await _save(world, b, "m:3")
+    await asyncio.sleep(QUIET_S)
+    assert _purged_in(a) == ["m:1", "m:2"]
 
 
 async def a_fleets_purge_does_not_follow_a_site_into_another_fleet(world: SharedNames) -> None:
@@ -299,8 +336,11 @@ PURGES: dict[str, Story] = {
         tags_whose_order_is_lost_stay_until_a_later_one_is_saved,
         a_fleet_orders_a_neighbours_tags_by_its_own_publishes,
         a_neighbours_tag_that_is_only_read_displaces_none,
+        a_publish_places_a_tag_that_was_looked_up_before,
+        a_publish_keeps_its_place_if_the_backup_has_only_the_look,
+        a_publish_places_a_tag_that_the_last_release_looked_up,
         a_purge_can_be_repeated_while_a_site_is_away,
-        publishing_a_tag_again_in_another_site_does_not_move_it,
+        publishing_a_tag_again_in_another_site_displaces_none,
         a_fleets_purge_does_not_follow_a_site_into_another_fleet,
         a_founder_that_returns_under_another_name_no_longer_retires_for_all,
         a_purge_spares_the_files_of_a_claim_whose_hold_is_lost,

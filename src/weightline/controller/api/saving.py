@@ -166,11 +166,14 @@ async def take_key(api: Api, version: str, key: str) -> None:
 
 
 async def save_again(api: Api, saved: Version, key: str | None) -> None:
-    """Logs a publish of a saved version. If that is the fleet's first of a neighbour's, it places the tag."""
+    """Logs a publish of a saved version. This cluster's first of another's claim places the tag."""
     save = Claim.of(saved).to_save(0, saved.retired, saved.purged)
-    if saved.taken_in_at and saved.claimant.site not in api.state.sites and not saved.origin_broken:
+    is_anothers = saved.claimant.cluster not in api.core.recovery.saver_ids()
+    if is_first := is_anothers and not (saved.republished_at or saved.retired or saved.origin_broken):
         save = replace(save, republished_at=time_of_save(api.state, saved.name, api.core.now()))
     await _unless_key_is_spent(api.core.submit(save, key))
+    if is_first:
+        await api.core.recovery.try_to_secure()
 
 
 async def _unless_key_is_spent(commit: Awaitable[object]) -> None:

@@ -41,7 +41,7 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
         raise WeightlineError(
             Code.VERSION_CONFLICT, f"version {saved.name} is already saved with other bytes; choose a new tag"
         )
-    elif command.republished_at and saved.taken_in_at and not saved.retired:
+    elif command.republished_at and not (saved.republished_at or saved.retired):
         cache.write(replace(saved, republished_at=command.republished_at, taken_in_at=0.0))
 
 
