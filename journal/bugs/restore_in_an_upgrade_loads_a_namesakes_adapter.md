@@ -6,8 +6,10 @@
 
 **Cause.** Only a machine's wish with a later id showed the deletion. Release 0.7.0 has neither wishes nor ids.
 
-**Fix.** The restored record takes the id that the lasting facts have. If there is none and the release has changed, its attachments spread only once a replica is found with them, and are dropped if the replicas lack them.
+**Fix.** The restored record takes the id that the lasting facts have. If the backup is from before the upgrade and the release has changed, its attachments spread only once a replica is found with them, and are dropped if the replicas lack them.
 
-**Test.** `test_a_running_namesake_keeps_its_own_and_gets_none_of_the_backups` in `tests/simulation/scheduler/test_restored_attachments.py`.
+A later test showed two mistakes in the first fix. It counted a silent machine's record as a replica that was found, and it doubted every deployment that 0.7.0 had made, however late the backup.
 
-**Cost.** For a deployment that 0.7.0 made, an attachment whose only holders have ended since the backup can be dropped.
+**Test.** The two last tests of the file below, and `test_a_running_namesake_keeps_its_own_and_gets_none_of_the_backups` in `tests/simulation/scheduler/test_restored_attachments.py`.
+
+**Cost.** With such a backup, an attachment whose only holders have ended since the backup can be dropped.

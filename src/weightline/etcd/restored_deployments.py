@@ -33,9 +33,9 @@ def detached_among(state: CatalogState, detached: Mapping[str, Detached]) -> set
 
 
 def doubted_among(state: CatalogState, settings: Mapping[str, Setting]) -> Iterator[Attachment]:
-    """Those of deployments that may have been made anew, although no id shows it."""
+    """Those of deployments that may have been made anew, while no ids were given, as in a backup of 0.7.0."""
     for name, each in state.deployments.items():
-        if not each.id and name in settings and settings[name].digest != release_digest(each):
+        if not each.revision and name in settings and settings[name].digest != release_digest(each):
             yield from (replace(asked, in_doubt=True) for asked in state.attached_to(Target(name)))
 
 

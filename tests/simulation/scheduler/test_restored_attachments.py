@@ -1,6 +1,7 @@
 """A restore changes no server's attachments, and undoes no later detach."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.simulation.restores import Restores
 from weightline.etcd.restored_deployments import late_recalls
@@ -8,6 +9,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deployments import desired
 from weightline.records import commands
 from weightline.records.attachments import Target
+from weightline.records.machines import Duty
 
 CHAT = Target("chat")
 pytestmark = pytest.mark.parametrize("old_agents", [False, True])
@@ -78,6 +80,10 @@ def test_a_replica_whose_machine_reports_late_still_gets_a_new_one(old_agents):
     fleet.restore(fleet.back_up())
     attach(fleet, "sql:1")
     assert len(fleet.adapters()) == 3
+
+
+def as_of_the_last_release(fleet: Restores) -> list:
+    return [replace(each, revision=()) if each == fleet.chat else each for each in fleet.back_up()]
 
 
 def hooks(fleet: Restores) -> int:
@@ -234,7 +240,7 @@ def test_a_running_namesake_keeps_its_own_and_gets_none_of_the_backups(
             patch.setattr(desired, "new_id", lambda _: ())
         fleet = serving(old_agents)
         attach(fleet, "sql:1")
-        backup = fleet.back_up()
+        backup = fleet.back_up() if has_ids else as_of_the_last_release(fleet)
         if is_made_anew:
             fleet.submit(commands.DeleteDeployment("chat"))
             fleet.run(5)
@@ -247,3 +253,32 @@ def test_a_running_namesake_keeps_its_own_and_gets_none_of_the_backups(
     fleet.change(version="a:2", replicas=3)
     assert hooks(fleet) == before
     assert {each.alias for each in fleet.catalog.attached_to(CHAT)} == {"own", *["sql"] * (not is_made_anew)}
+
+
+def test_a_silent_machines_record_does_not_give_one_to_a_namesake(old_agents, monkeypatch):
+    monkeypatch.setattr(desired, "new_id", lambda _: ())
+    fleet = Restores(old_agents=old_agents)
+    fleet.change(version="a:1", replicas=1, drain_s=0)
+    attach(fleet, "sql:1")
+    backup, holder = as_of_the_last_release(fleet), next(n for n, a in fleet.agents.items() if a.servers)
+    fleet.submit(commands.DeleteDeployment("chat"))
+    fleet.submit(commands.SetDuty((holder,), Duty.CORDONED))
+    fleet.run(5)
+    fleet.change(version="a:2", replicas=1)
+    fleet.cut = {holder}
+    fleet.restore(backup)
+    fleet.run(40)
+    assert not fleet.adapters()
+
+
+def test_a_roll_since_the_upgrade_puts_none_in_doubt(old_agents, monkeypatch):
+    monkeypatch.setattr(desired, "new_id", lambda _: ())
+    fleet = serving(old_agents)
+    attach(fleet, "sql:1", 1)
+    backup = fleet.back_up()
+    fleet.change(version="a:2")
+    (holder,) = fleet.adapters()
+    fleet.restart(next(n for n, agent in fleet.agents.items() if holder in agent.servers), loses_power=True)
+    fleet.restore(backup)
+    fleet.run(40)
+    assert list(fleet.adapters().values()) == ["sql:1"]

@@ -476,3 +476,16 @@ def test_sending_back_what_was_read_does_not_confirm_the_backups_release(with_fa
     fleet.cut = set()
     fleet.run(30)
     assert fleet.versions() == ["a:2"] * 3 and before.items() < fleet.servers().items()
+
+
+def test_a_deleted_deployment_that_the_backup_lacks_keeps_its_drain_period():
+    fleet = Restores()
+    backup = fleet.back_up()
+    fleet.change(version="a:1", replicas=2, drain_s=60)
+    fleet.submit(commands.DeleteDeployment("chat"))
+    fleet.run(3)
+    fleet.restore(backup)
+    fleet.run(50)
+    assert len(fleet.servers()) == 2
+    fleet.run(20)
+    assert not fleet.servers()

@@ -141,7 +141,10 @@ class Lifecycle:
             # Its deployment's next pass would stop a replica that seems to load with no drain.
             self._follow_placed(machine, cache.state.starts[held.start_id], held)
             if deleted:
-                self._starts.disown(cache.state.starts[held.start_id], deleted.drain_s)
+                # A deletion that a restore has recalled comes with no drain period.
+                kept = wishes.get(held.deployment or "")
+                period = kept.limits if kept and kept.id == held.deployment_id else deleted
+                self._starts.disown(cache.state.starts[held.start_id], period.drain_s)
             elif held.deployment and is_new and not held.was_draining:
                 count_replica(cache, held.deployment, held)
             if not deleted and was_stopped(cache, found := cache.state.starts[held.start_id]):

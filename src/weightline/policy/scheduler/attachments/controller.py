@@ -255,9 +255,8 @@ class Attachments:
         found = [each for each in replicas if each.is_serving]
         if deployment.unknown_since or not all(map(self._bindings.knows_loads_of, found)):
             return wish
-        is_had = any(
-            each.start in self._state.starts for each in self._state.bindings_of.get(wish.name, {}).values()
-        )
+        holders = {each.start for each in self._state.bindings_of.get(wish.name, {}).values()}
+        is_had = any(each.name in holders for each in found)
         if found and not is_had:
             return None
         if is_had or not deployment.stale:
