@@ -5,11 +5,10 @@ from statistics import median
 
 from matplotlib.figure import Figure
 
-SECONDS = {  # The floor, this release's runs, and those of 0.6.0.
+SECONDS = {  # The floor, the runs of 0.7.0, and those of 0.6.0.
     "A new model on 300 full machines": (21.5, [26.8, 25.6, 25.6], [99.2, 47.9]),
     "A new model on 8 of 24 full machines": (8, [8.8, 8.8, 8.8], [27.8, 19.8, 19.3]),
     "Three such bursts in a row": (8, [8.8, 8.8, 8.8], [33.5, 37.2, 41.4]),
-    "A burst that evicts only last copies": (8, [9.1, 9.5, 9.0], [54.2, 53.6, 53.0]),
     "Recovery from a second loss of machines": (None, [18.5, 16.5, 15.1], [55.5, 71.4]),
 }
 RELEASES = (("0.7.0", "#2a78c2", -0.19), ("0.6.0", "#c4c4c4", 0.19))

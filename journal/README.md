@@ -170,6 +170,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [exact-clones](exact-clones.md) | An exact clone of a virtual machine | |
 | [following-a-start-elsewhere](following-a-start-elsewhere.md) | Following a start elsewhere | |
 | [links-between-sites](links-between-sites.md) | Links between sites | |
+| [costs-of-0.8.0](costs-of-0.8.0.md) | What the fixes of 0.8.0 cost | |
 | [one-model-of-room](one-model-of-room.md) | One model of room | |
 | [sealed-caches](sealed-caches.md) | Sealed caches | |
 | [signs-of-life](signs-of-life.md) | Telling a hung server from a busy one | |
@@ -188,6 +189,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 |---|---|
 | [accept_loss_of_all_disks_forgets_retirements](bugs/accept_loss_of_all_disks_forgets_retirements.md) | Accepting the loss of every disk forgot retirements and revocations |
 | [accept_of_one_shard_waives_the_others](bugs/accept_of_one_shard_waives_the_others.md) | Accepting one missing shard waived the others |
+| [adapter_change_waits_for_a_loading_replica](bugs/adapter_change_waits_for_a_loading_replica.md) | A change of an adapter waited for a replica that was loading |
 | [adapter_ends_every_replica_twice](bugs/adapter_ends_every_replica_twice.md) | An adapter ended every replica twice before one was spared |
 | [adapter_leaks_into_base_requests](bugs/adapter_leaks_into_base_requests.md) | An adapter of the embeddings changed the base model's answers |
 | [adapter_on_trial_is_unloaded_with_no_drain](bugs/adapter_on_trial_is_unloaded_with_no_drain.md) | A try on one replica unloaded the old adapter with no drain |
@@ -228,6 +230,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [autoscaler_revives_an_old_release](bugs/autoscaler_revives_an_old_release.md) | After a restore, an autoscaler's count brought the backup's release back |
 | [autoscalers_take_each_others_demand](bugs/autoscalers_take_each_others_demand.md) | The example autoscalers erased each other's demand |
 | [azure_upload_fails_on_one_lost_reply](bugs/azure_upload_fails_on_one_lost_reply.md) | One lost reply failed an upload to Azure |
+| [backing_takes_a_crashed_replicas_room](bugs/backing_takes_a_crashed_replicas_room.md) | After one crash, a deployment stayed down because a version in memory had taken its copy's room |
 | [backup_replaces_other_files](bugs/backup_replaces_other_files.md) | A backup replaced devices and links, and hung on a pipe |
 | [backups_declare_dead_lets_a_purge_through](bugs/backups_declare_dead_lets_a_purge_through.md) | A purge deleted a serving version on a `declare-dead` that only the backup remembered |
 | [backups_fields_win_over_a_late_machines](bugs/backups_fields_win_over_a_late_machines.md) | The backup's fields won over those of a machine that reported late |
@@ -820,6 +823,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restore_beside_full_controllers_closes_the_catalog](bugs/restore_beside_full_controllers_closes_the_catalog.md) | A restore closed an open catalog when the other controllers had no room |
 | [restore_calls_a_serving_deployment_unknown](bugs/restore_calls_a_serving_deployment_unknown.md) | After a restore, a newer deployment's `endpoints` gave 404, and then half its replicas |
 | [restore_clears_origin_changed](bugs/restore_clears_origin_changed.md) | After a restore, a version that was known to be damaged showed as saved |
+| [restore_cuts_a_deleted_deployments_drain_short](bugs/restore_cuts_a_deleted_deployments_drain_short.md) | A restore cut a deleted deployment's drain to 5 s |
 | [restore_deletes_a_last_copy_in_memory](bugs/restore_deletes_a_last_copy_in_memory.md) | A restore deleted the kept last copy of a version in memory |
 | [restore_does_not_await_newer_machines](bugs/restore_does_not_await_newer_machines.md) | A restored deployment did not wait for machines that had enrolled since the backup |
 | [restore_doubles_a_guests_replicas](bugs/restore_doubles_a_guests_replicas.md) | After a restore from before a guest's join, a retry ran replicas twice |
@@ -873,6 +877,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [revoked_source_stays_connected](bugs/revoked_source_stays_connected.md) | A machine went on reading from a peer that had been forgotten |
 | [revoked_token_reads_metrics](bugs/revoked_token_reads_metrics.md) | A revoked token read `/metrics` on a controller that was cut off |
 | [rival_takes_a_rolls_room](bugs/rival_takes_a_rolls_room.md) | A waiting deployment could still take a roll's room |
+| [roll_counts_a_guest_as_a_source](bugs/roll_counts_a_guest_as_a_source.md) | A roll stopped the only replica because a guest had the lost version |
 | [roll_drops_an_adapter_and_succeeds](bugs/roll_drops_an_adapter_and_succeeds.md) | A roll to a runtime without `on_attach` dropped an adapter, and succeeded |
 | [roll_hangs_beside_preemptible_work](bugs/roll_hangs_beside_preemptible_work.md) | A roll to wider replicas never moved beside preemptible work |
 | [roll_leaves_all_replicas_on_one_machine](bugs/roll_leaves_all_replicas_on_one_machine.md) | A roll left all serving replicas on one machine |
@@ -898,6 +903,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [router_drops_a_lost_replica_after_one_503](bugs/router_drops_a_lost_replica_after_one_503.md) | The example router dropped a lost replica after one 503 |
 | [router_passes_cookies_between_callers](bugs/router_passes_cookies_between_callers.md) | The example router sent one caller's cookie with another's request |
 | [rule_never_lets_go_what_one_site_purged](bugs/rule_never_lets_go_what_one_site_purged.md) | A rule never let go of a tag that one site had purged for itself |
+| [rule_purges_the_last_publish_of_a_tag_that_was_looked_up](bugs/rule_purges_the_last_publish_of_a_tag_that_was_looked_up.md) | `retain` purged a neighbour's tag that had been looked up first and published last |
 | [rule_purges_the_newest_tag](bugs/rule_purges_the_newest_tag.md) | A rule purged the newest tag when another site's clock was ahead |
 | [rule_purges_the_tag_just_published](bugs/rule_purges_the_tag_just_published.md) | `retain` purged the tag that had just been published |
 | [rule_retires_a_tag_in_use](bugs/rule_retires_a_tag_in_use.md) | A rule retired a tag that another site had just started |
@@ -936,6 +942,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [short_silence_takes_a_rolling_groups_room](bugs/short_silence_takes_a_rolling_groups_room.md) | A silence of seconds gave a rolling group's GPUs away |
 | [shown_halt_is_lifted_without_evidence](bugs/shown_halt_is_lifted_without_evidence.md) | A shown halt was lifted by `retire --force` or by set-aside machines |
 | [silent_member_ends_a_serving_group](bugs/silent_member_ends_a_serving_group.md) | A serving group was ended with no drain when one member's agent was away |
+| [silent_node_without_gpus_blocks_every_quota](bugs/silent_node_without_gpus_blocks_every_quota.md) | After a restore, a silent node with no GPUs stopped every team |
 | [silent_origin_delays_a_failed_publish](bugs/silent_origin_delays_a_failed_publish.md) | A silent origin failed a publish later than promised |
 | [site_evicts_on_unread_custodians](bugs/site_evicts_on_unread_custodians.md) | A site evicted the only sound copy on the word of three unread custodians |
 | [site_takeover_lets_retain_purge](bugs/site_takeover_lets_retain_purge.md) | A site's takeover let `retain` purge what it kept and served |

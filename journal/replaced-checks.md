@@ -7,3 +7,6 @@
 | `pip_upgrade_fails_starts` | It installs this release under an agent of 0.3.0, which is now refused | `tests/system/install/test_upgrade.py::test_an_old_agent_starts_servers_between_the_install_and_its_restart`, from 0.6.0 |
 | `upgrade_moves_etcd_too_early` | It upgrades from 0.4.0 unless it is given `--from=4b9c9a41` | `tests/unit/etcd/test_programs.py::test_the_first_to_leave_the_old_series_hears_all_five` |
 | `rotation_leaves_the_origin_write_token` | It looks for the token's name only in the pages directly under `docs/`, and the runbook is now in a folder | `tests/contract/install/test_withdrawn_tokens.py::test_the_manual_rotates_every_token_file_of_a_controller` |
+| `crash_at_launch_fails_placed_start`, `docker_mount_stays_writable`, `early_server_loses_its_folder_on_xfs`, `hung_server_offered_when_agent_returns`, `outgoing_connection_takes_servers_port`, `resident_copy_on_rotten_disk`, `stuck_worker_is_never_replaced` | Their servers make files directly in the folder of the runtimes file, which is [now refused](bugs/replaced_folder_stays_open.md). Copies that use a subfolder, with the same checks, each passed once | Those that their entries in `bugs/` name |
+| `publisher_deletes_another_teams_files` | It finds the files by a listing, which [a team's pass no longer gets](what-a-pass-may-read.md) | Those that [its entry](bugs/publisher_deletes_another_teams_files.md) names |
+| `token_of_a_fast_clock_outlasts_its_revocation` | It revokes a token in a site that is cut off from the origin, which takes effect but is now answered with 503. A copy that accepts that answer passed once | The one that [its entry](bugs/token_of_a_fast_clock_outlasts_its_revocation.md) names |

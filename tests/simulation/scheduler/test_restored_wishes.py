@@ -307,7 +307,9 @@ def test_a_server_that_was_draining_costs_no_canary_its_limit(with_facts):
     fleet.restore(backup, with_facts)
     fleet.run(5)
     fleet.change(version="a:3", replicas=3, drain_s=0)
-    fleet.run(90)
+    for _ in range(90):
+        assert fleet.versions().count("a:3") == 1 and fleet.versions().count("a:1") >= 2
+        fleet.run(1)
     assert fleet.versions() == ["a:1"] * 2 + ["a:3"]
 
 

@@ -118,6 +118,20 @@ async def a_cordon_and_a_drain_since_the_backup_keep_work_away(world: SharedName
 
 
 @story
+async def a_cordon_outlasts_a_restore_onto_empty_disks_while_the_origin_is_away(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    await asyncio.sleep(10)
+    backup = await a.back_up()
+    await a.confirm(commands.SetDuty(("m0",), Duty.CORDONED))
+    world.fleet.cut("a")
+    a.lose_disks(a.controllers)
+    await asyncio.sleep(1)
+    await a.restore(backup)
+    await asyncio.sleep(30)
+    assert a.state.machines["m0"].duty is Duty.CORDONED
+
+
+@story
 async def a_release_that_is_known_to_be_outdated_is_not_read(world: SharedNames) -> None:
     (a,) = await _sites(world, "a")
     await a.submit(commands.ChangeDeployment("d", DeploymentChanges("m:1", 1), create=True))

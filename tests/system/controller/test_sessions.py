@@ -73,7 +73,7 @@ async def test_an_agent_is_told_of_each_revocation_once(up):
         assert isinstance(await next_of(to_new, Revoked | Welcome), Welcome)
         new.send(Hello("process", 0, 0, SPEC, 0))
         whole = await next_of(to_new, Revoked | Welcome)
-        assert whole == Revoked(change.digest, tuple(told), whole=True, proof=whole.proof)
+        assert whole.proof and whole == Revoked(change.digest, tuple(told), whole=True, proof=whole.proof)
 
 
 async def test_echoes_say_crowded_only_while_many_agents_arrive(up):

@@ -202,7 +202,7 @@ def test_victims_that_are_confirmed_one_after_another_all_go(asked):
     scene.cache(*(manifest_of(f"small{n}:1", **{f"w{n}": 90 * MB}) for n in range(10)))
     scene.agent.look_elsewhere = asked.append
     start = scene.queue(manifest_of("large:1", large=900 * MB))
-    for _ in range(2 * 10):  # None goes until each has been confirmed once.
+    for _ in range(16):  # None goes until each has been confirmed once.
         if asked:
             answer(scene, asked.pop(0))
         pass_time(scene, 3)
