@@ -9,7 +9,6 @@ TESTS = REPOSITORY / "tests"
 LONGEST = [
     TESTS / name
     for name in (
-        "system/open_bugs/test_open_bugs.py",
         "system/faults/test_storms.py",
         "system/kubernetes/test_real_kubelet.py",
         "system/agent/test_as_ordinary_user.py",

@@ -7,7 +7,6 @@ from functools import cache
 from pathlib import Path
 from urllib.parse import unquote
 
-from tests.support.open_bugs.running import names
 from tests.support.paths import REPOSITORY
 
 FOLDERS = ("bench", "deploy", "docs", "examples", "journal", "src", "tests", "tools")
@@ -65,11 +64,6 @@ def test_the_table_of_contents_lists_every_page() -> None:
     contents = REPOSITORY / "docs/README.md"
     listed = {contents, *(target for target, _ in links(contents))}
     assert not set(contents.parent.rglob("*.md")) - listed
-
-
-def test_the_known_issues_list_each_script_of_an_open_bug() -> None:
-    listed = re.findall(r"\| `(\w+/\w+)` \|$", prose(REPOSITORY / "docs/known-issues.md"), flags=re.M)
-    assert sorted(listed) == names()
 
 
 def test_the_maps_of_the_source_name_only_what_exists() -> None:
