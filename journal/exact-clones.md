@@ -3,9 +3,9 @@
 ## The problem
 
 A virtual machine with servers is cut off, and a clone boots with its key, address, board UUID and cards. The catalog takes that for a reboot and fails the starts, although the original's servers still run.
-`tests/support/open_bugs/leads/exact_clone_passes_for_a_reboot.py` shows it.
+The second option below was [chosen later](reboot-or-clone.md).
 
-## Why it is still open
+## Why it was first left open
 
 The controllers receive the same bytes from that clone as from the original after a power cut, and in both cases nothing more from the earlier process. So any rule treats the two alike.
 
@@ -15,4 +15,4 @@ The controllers receive the same bytes from that clone as from the original afte
 | Call those starts `lost` instead of `failed` | Promise 3.10 allows that only after `dead_after_s` of silence, and routers would keep servers that are almost always gone |
 | Read the hypervisor's generation id, which changes with a clone | As far as we know Linux does not show it to programs, and a copied disk and definition would not change it |
 
-None of these was built. The original can get no traffic through the address that the clone has taken, and its agent is refused if it returns.
+None of these was built then. The original can get no traffic through the address that the clone has taken, and its agent is refused if it returns.

@@ -1,6 +1,6 @@
 # Quotas after a restore
 
-**The problem.** A restored catalog lacks the starts that began after its backup. Until their machines report, a team's use is too low, and whatever waited for its quota gets in. A tester saw that once with a gated Pod.
+**The problem.** A restored catalog lacks the starts that began after its backup. Until their machines report, a team's use is too low, and whatever waited for its quota gets in. An independent test showed that once with a gated Pod.
 With one simulated machine cut off during the restore, a Pod, a plain start and a new deployment all got in.
 
 **Options.**
