@@ -1,8 +1,8 @@
 # A second restore, or an accepted loss, started retired versions while the origin was away
 
-**Found by** an independent test of an operator's tools, by a model. Scripts: `second_restore_starts_a_retired_version` and `accept_loss_starts_a_retired_version`.
+**Found by** an independent test of an operator's tools, by a model. Scripts: `second_restore_starts_a_retired_version`, `accept_loss_starts_a_retired_version` and `guests_second_restore_revives_a_token`.
 
-**How it showed.** A retired version and a deleted deployment served again.
+**How it showed.** A retired version and a deleted deployment served again. In a guest whose trusted sites were away, a revoked token worked again.
 
 **Cause.** A controller that had any catalog was taken to know every lasting fact.
 
