@@ -99,6 +99,8 @@ def _place(version: Version) -> float:
 
 def _age(version: Version) -> tuple[float, float]:
     """A claim of 0.6.0 has no time, so one that a restore has saved again may be of any age."""
+    if version.republished_at and version.taken_in_at:
+        return _place(version), version.claimant.at
     at, is_dated = _place(version), version.republished_at or version.claimant.at
     return max(at, version.taken_in_at), at if is_dated or not version.claimant.cluster else 0.0
 

@@ -218,6 +218,27 @@ async def a_publish_places_a_tag_that_the_last_release_looked_up(world: SharedNa
         await _publish_last_what_was_looked_up(world)
 
 
+async def a_repeat_in_another_site_does_not_make_a_removed_sites_tag_the_newest(world: SharedNames) -> None:
+    _, b = await _pair(world)
+    for name in ("m:2", "m:1"):
+        await _save(world, b, name)
+    await _remove(world, "a", by="b")
+    await _retain(b, 1)
+    assert not b.state.versions["m:2"].retired
+
+
+async def a_repeat_of_the_last_releases_publish_displaces_no_tag(world: SharedNames) -> None:
+    staging, live = await _cluster(world, "a"), await _cluster(world, "b")
+    await _save(world, staging, "m:1")
+    save, undated = scheduling.save, {"taken_in_at": 0.0, "republished_at": 0.0}
+    with patch.object(scheduling, "save", lambda cache, asked: save(cache, replace(asked, **undated))):
+        for name in ("m:1", "m:2"):
+            await _save(world, live, name)
+    await _save(world, live, "m:1")
+    await _retain(live, 1)
+    assert not live.state.versions["m:2"].retired
+
+
 async def a_purge_can_be_repeated_while_a_site_is_away(world: SharedNames) -> None:
     a, _ = await _pair(world)
     await _purge(a, "m:1")
@@ -327,6 +348,8 @@ async def a_refused_purge_gets_the_same_refusal_under_its_key(world: SharedNames
 PURGES: dict[str, Story] = {
     story.__name__: story
     for story in (
+        a_repeat_in_another_site_does_not_make_a_removed_sites_tag_the_newest,
+        a_repeat_of_the_last_releases_publish_displaces_no_tag,
         a_refused_purge_gets_the_same_refusal_under_its_key,
         a_rule_does_not_spread_what_its_site_purged_before_it_joined,
         a_fleet_keeps_what_its_removed_founder_saved_before_it_had_a_name,

@@ -31,8 +31,9 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
         barred = not may_hold(cache.site, command.terms)
         version = replace(version, terms=command.terms, claimant=command.claimant, barred=barred)
         after_restore = command.is_new and bool(unheard_machine(cache.state))
-        version = replace(version, after_restore=after_restore, republished_at=command.republished_at)
-        version = replace(version, taken_in_at=0.0 if command.republished_at else command.taken_in_at)
+        version = replace(version, after_restore=after_restore, taken_in_at=command.taken_in_at)
+        if command.republished_at:
+            version = _republished(cache, version, command.republished_at, is_first=True)
         ruling = cache.state.rulings.get(version.name) or Ruling(version.name)
         purged = command.purged or ruling.purged
         cache.write(replace(version, retired=command.retired or ruling.binding or purged, purged=purged))
@@ -42,7 +43,13 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
             Code.VERSION_CONFLICT, f"version {saved.name} is already saved with other bytes; choose a new tag"
         )
     elif command.republished_at and not (saved.republished_at or saved.retired):
-        cache.write(replace(saved, republished_at=command.republished_at, taken_in_at=0.0))
+        cache.write(_republished(cache, saved, command.republished_at, is_first=bool(saved.taken_in_at)))
+
+
+def _republished(cache: SchedulerCache, version: Version, at: float, is_first: bool) -> Version:
+    """A publish may only repeat that of a member, or one of which 0.7.0 kept no record. The doubt stays."""
+    is_sure = is_first and version.claimant.site not in cache.state.sites
+    return replace(version, republished_at=at, taken_in_at=0.0 if is_sure else at)
 
 
 def unadmitted(cache: SchedulerCache, spec: StartSpec) -> Reason | None:
