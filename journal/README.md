@@ -798,6 +798,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [repair_on_a_full_disk_loses_a_last_file](bugs/repair_on_a_full_disk_loses_a_last_file.md) | A repair on a full disk lost the last bytes of a file |
 | [repaired_version_still_blocks_eviction](bugs/repaired_version_still_blocks_eviction.md) | Starts were refused for 30 s for a loss that had been repaired |
 | [repeated_attach_unloads_every_replica](bugs/repeated_attach_unloads_every_replica.md) | Each repeat of a refused `attach` cost one more replica the old adapter |
+| [repeated_publish_makes_a_rule_purge_the_newest_tag](bugs/repeated_publish_makes_a_rule_purge_the_newest_tag.md) | A repeated publish of an old tag made `retain` purge the newest |
 | [repeated_revocation_hits_the_next_key](bugs/repeated_revocation_hits_the_next_key.md) | Repeating a lost revocation could revoke the machine's next key |
 | [repeated_rollback_goes_forward](bugs/repeated_rollback_goes_forward.md) | A repeated `rollback` returned to the bad release |
 | [repeated_stop_hits_newer_starts](bugs/repeated_stop_hits_newer_starts.md) | A repeated stop hit newer starts after the clock was set back |

@@ -111,7 +111,7 @@ class Version(Data, tag="version"):
     republished_at: float = 0.0
     """Its place among its name's tags, if it was published here under an earlier claim."""
     taken_in_at: float = 0.0
-    """The latest place that it can have, if it came here from another's claim, and no publish was surely the first."""
+    """The latest place that it can have, if it came from another's claim and no publish has settled that."""
 
     def has_bytes_of(self, manifest: Manifest) -> bool:
         return self.archived == Archived.of(manifest) if self.archived else self.manifest.same_bytes(manifest)

@@ -491,3 +491,16 @@ def test_a_deleted_deployment_that_the_backup_lacks_keeps_its_drain_period():
     assert len(fleet.servers()) == 2
     fleet.run(20)
     assert not fleet.servers()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the backup's own starts get its period")
+def test_a_deleted_deployment_keeps_a_drain_period_that_was_raised_since_the_backup():
+    fleet = Restores()
+    fleet.change(version="a:1", replicas=2, drain_s=5)
+    backup = fleet.back_up()
+    fleet.change(drain_s=60)
+    fleet.submit(commands.DeleteDeployment("chat"))
+    fleet.run(3)
+    fleet.restore(backup)
+    fleet.run(50)
+    assert len(fleet.servers()) == 2
