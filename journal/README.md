@@ -740,6 +740,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [purge_with_wrong_clock_deletes_new_version](bugs/purge_with_wrong_clock_deletes_new_version.md) | A controller's wrong clock purged a file that had just been saved |
 | [purged_bases_stay_on_disk](bugs/purged_bases_stay_on_disk.md) | Purged versions stayed on the disks beside a version in memory |
 | [purged_copy_blocks_a_start_in_an_outage](bugs/purged_copy_blocks_a_start_in_an_outage.md) | A purged version's copy blocked a start after a restart in an outage |
+| [purged_copy_is_proved_for_a_site_that_has_not_heard](bugs/purged_copy_is_proved_for_a_site_that_has_not_heard.md) | A purged version was read whole at the origin before its copy went |
 | [purged_copy_stays_above_the_cap](bugs/purged_copy_stays_above_the_cap.md) | With no controller, a purged copy kept a machine above its cap |
 | [purged_copy_stays_without_a_controller](bugs/purged_copy_stays_without_a_controller.md) | Without an upgraded controller, a purged version's copy was called the last of a lost one |
 | [purged_delta_stays_after_a_crash](bugs/purged_delta_stays_after_a_crash.md) | A purged version's unfinished delta stayed after a crash |

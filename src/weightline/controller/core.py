@@ -131,6 +131,7 @@ class Core:
         holders = Holders(catalog, self.telemetry, self._questions.ask, self.origin)
         self.shared_files = SharedFiles(self.sites, holders, self.origin)
         holders.uses_elsewhere = self.shared_files.uses_of
+        holders.repeat_purge = lambda version: self.consents.repeat_purge(version)
         self._sessions.on_giving_up = holders.answer
         self._feeding = Feeding(
             self.sites, self._leadership.entrances, self.telemetry.flows, self._leadership.wake

@@ -110,6 +110,13 @@ class Consents:
         failures, assents = failures | silent, assents | obeying
         return tuple(sorted({*failures, *(name for name, each in assents.items() if not each.is_bound)}))
 
+    async def repeat_purge(self, version: str) -> bool:
+        """Tells the trusted sites that it is purged for all, if it is. Says whether any has heard."""
+        ruling, assents = self._ruling(version), dict[str, Assent]()
+        if ruling.purged:
+            await self._put(Motion(HearRulings((ruling,), "")), assents)
+        return bool(assents)
+
     def _release(self, motion: str, sites: Iterable[str]) -> asyncio.Task[object]:
         ended = Motion(HearRulings((), motion))
         task: asyncio.Task[object] = asyncio.create_task(ask_each(self._sites, sites, MOVE, ended, BRIEF_S))

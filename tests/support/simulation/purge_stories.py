@@ -299,6 +299,24 @@ async def a_purge_spares_the_files_of_a_claim_whose_hold_is_lost(world: SharedNa
     assert not _keys_in(world, layout.FILES)
 
 
+async def a_purged_copy_is_not_kept_for_a_site_that_has_yet_to_hear(world: SharedNames) -> None:
+    a, b = await _pair(world)
+    await _save(world, b, "m:2")
+    await _save(world, b, "m:3")
+    await _save(world, b, "twin:1", like="m:3")
+    for name, is_shared in (("m:2", False), ("m:3", True)):
+        await a.insist(
+            lambda core, name=name: versions.retire_version(a.api_of(core), name, versions.ForceQuery(), None)
+        )
+        core = a.leader.core
+        await core.submit(commands.PurgeVersion(name, True))
+        held = core.catalog.state.versions[name]
+        assert held.purged and not b.state.versions[name].purged
+        files = b.state.versions[name].manifest.files
+        needed = await core.shared_files._holders.needed_among({file.sha256 for file in files}, held)
+        assert needed == (files if is_shared else ()), name
+
+
 async def a_site_that_has_closed_keeps_no_files_once_the_last_other_has_moved(world: SharedNames) -> None:
     (a, b), c = await _pair(world), await _found(world, await _cluster(world, "c"))
     b.kill()
@@ -367,6 +385,7 @@ PURGES: dict[str, Story] = {
         a_fleets_purge_does_not_follow_a_site_into_another_fleet,
         a_founder_that_returns_under_another_name_no_longer_retires_for_all,
         a_purge_spares_the_files_of_a_claim_whose_hold_is_lost,
+        a_purged_copy_is_not_kept_for_a_site_that_has_yet_to_hear,
         a_site_that_has_closed_keeps_no_files_once_the_last_other_has_moved,
         a_rule_lets_an_older_tag_go_that_a_site_has_purged_for_itself,
         a_slow_clock_does_not_age_a_tag_that_is_published_again,

@@ -72,6 +72,7 @@ class Holders:
         self._file_users = FileUsers(catalog)
         self.other_versions = OtherVersions(catalog, origin)
         self.uses_elsewhere: Callable[[frozenset[str], tuple[FileEntry, ...]], Awaitable[list[FileUses]]]
+        self.repeat_purge: Callable[[str], Awaitable[bool]]
 
     async def answer(
         self, machine: str, asked: GivingUp, send: Callable[[Needed | HoldersReading | Vouched], None]
@@ -141,6 +142,9 @@ class Holders:
         uses = []
         if held and held.purged and len(self._catalog.state.sites) > 1:
             uses = await self.uses_elsewhere(frozenset(hashes), held.manifest.files)
+            # A site that has yet to hear of the purge counts this very version.
+            if any(each.needed for each in uses) and await self.repeat_purge(version_of(held.name)):
+                uses = await self.uses_elsewhere(frozenset(hashes), held.manifest.files)
         uses.append(await self.uses_of(hashes))
         needed |= {file.sha256: file for each in uses for file in each.needed}
         kept = {sha256 for each in uses for sha256 in each.kept}
