@@ -143,3 +143,10 @@ def test_a_first_try_does_not_wait_for_a_replica_that_is_starting():
     fleet.attach("sql", "a:2", 1)
     fleet.run(5)
     assert list(fleet.routed("sql").values()) == ["a:2"]
+
+
+def test_a_deployment_at_zero_takes_attachments_that_a_later_count_can_spread():
+    fleet = AttachingFleet(1)
+    fleet.scale("m:1", 0)
+    names = [f"n{index}" for index in range(MAX_SERVER_ATTACHMENTS + 1)]
+    assert not any(fleet.attach(name, "a:1", replicas=1) for name in names)

@@ -355,12 +355,13 @@ class Attachments:
         raise WeightlineError(Code.NO_CAPACITY, message, "too_many_attachments")
 
     def _check_total(self, command: Attach, known: Attachment | None) -> None:
-        """What is asked must fit the count, or one replica, also while no replica has been launched."""
+        """What is asked must fit the count. At zero, only what is asked of every replica can be judged."""
         target = command.target
-        size = 1 if target.is_start else max(1, self._state.deployments[target.name].replicas)
+        wanted = 1 if target.is_start else self._state.deployments[target.name].replicas
+        size = max(1, wanted)
 
         def places(replicas: int | None) -> int:
-            return min(replicas or size, size)
+            return min(replicas, wanted) if replicas else size
 
         asked = self._asked.get(target, Counter())
         more = places(command.replicas) - (places(known.replicas) if known else 0)
