@@ -366,7 +366,11 @@ class Attachments:
         asked = self._asked.get(target, Counter())
         more = places(command.replicas) - (places(known.replicas) if known else 0)
         taken = sum(places(replicas) * count for replicas, count in asked.items())
-        if more > 0 and taken + more > MAX_SERVER_ATTACHMENTS * size:
+        room = MAX_SERVER_ATTACHMENTS * size - more
+        if more <= 0 or taken <= room:
+            return
+        # That count includes a deleted namesake's attachments until they have been cleared away.
+        if sum(places(each.replicas) for each in self._state.attached_to(target)) > room:
             raise WeightlineError(Code.NO_CAPACITY, _is_full(target), "too_many_attachments")
 
     def _touch(self, binding: Binding) -> None:
