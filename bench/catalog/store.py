@@ -2,7 +2,7 @@
 
     python -m bench.catalog.store commits|size|failover
 
-The supervisors and mirrors share one event loop, so its pauses add up.
+The supervisors and images share one event loop, so its pauses add up.
 """
 
 import argparse
@@ -88,7 +88,7 @@ async def commits(replicas: Replicas) -> None:
                 seconds.append(monotonic() - before)
             await replicas.catalogs["c1"].reach(revision, 60)
         rate = size * batches / (monotonic() - began)
-        print(f"  median commit {statistics.median(seconds) * 1000:.1f} ms, {rate:,.0f} changes/s mirrored")
+        print(f"  median commit {statistics.median(seconds) * 1000:.1f} ms, {rate:,.0f} changes/s seen")
 
 
 async def size(replicas: Replicas) -> None:
@@ -110,7 +110,7 @@ async def size(replicas: Replicas) -> None:
     async with timed("one replica returns and votes"):
         replicas.start("c2")
         await until(lambda: replicas.catalogs["c2"].replica.etcd)
-    async with timed("it loads its mirror"):
+    async with timed("it loads its image"):
         await until(lambda: replicas.catalogs["c2"].loaded)
     await replicas.kill(*replicas.names)
     async with timed("all restart, until the catalog opens"):

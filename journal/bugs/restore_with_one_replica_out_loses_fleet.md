@@ -8,7 +8,7 @@
 
 **Fix.** Positions are pairs of a generation and a revision, and only a peer's loaded mirror counts. The generation is the one that the peer's replica already announces, so no message changed.
 
-**Test.** `test_a_mirror_is_behind_only_a_loaded_one_that_is_further_on` in `tests/unit/controller/test_generations.py`.
+**Test.** `test_an_image_is_behind_only_a_loaded_one_that_is_further_on` in `tests/unit/controller/test_generations.py`.
 
 **Cost.** None. A controller of 0.5.0 still makes the old comparison.
 

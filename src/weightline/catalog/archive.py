@@ -1,4 +1,4 @@
-"""Reading back the manifests that have been moved out of the mirror."""
+"""Reading back the manifests that have been moved out of the image."""
 
 from msgspec.structs import replace
 
@@ -10,7 +10,7 @@ from weightline.records.versions import PurgedManifest, Version
 
 
 async def with_files(catalog: Catalog, version: Version) -> Version:
-    """Of a version or a part. A purged one's manifest leaves the mirror with its last listed copy."""
+    """Of a version or a part. A purged one's manifest leaves the image with its last listed copy."""
     if version.archived is None:
         return version
     whole = catalog.state.versions.get(name := version_of(version.name))

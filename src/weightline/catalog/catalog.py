@@ -1,4 +1,4 @@
-"""The catalog as a controller uses it: a mirror, a barrier, guarded commits and reads of history."""
+"""The catalog as a controller uses it: an image, a barrier, guarded commits and reads of history."""
 
 import asyncio
 import logging
@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from aetcd import rpc
 
-from weightline.catalog.mirror import Mirror, watch_revisions
+from weightline.catalog.image import CatalogImage, watch_revisions
 from weightline.common.config import MemberConfig
 from weightline.common.waiting import within
 from weightline.etcd import codec, staging
@@ -29,8 +29,8 @@ _MAX_REPLAYED_BYTES = 256 * 1024 * 1024
 log = logging.getLogger(__name__)
 
 
-class Catalog(Mirror):
-    """One controller's access to the catalog: its mirror, barriers and commits.
+class Catalog(CatalogImage):
+    """One controller's access to the catalog: its image, barriers and commits.
 
     Calls raise WeightlineError(CATALOG_UNAVAILABLE) instead of hanging. Callers retry.
     """
@@ -72,11 +72,11 @@ class Catalog(Mirror):
     async def run(self) -> None:
         rounds = asyncio.create_task(self._run_rounds())
         try:
-            await self._keep_mirror()
+            await self._keep_image()
         finally:
             rounds.cancel()
 
-    async def _keep_mirror(self) -> None:
+    async def _keep_image(self) -> None:
         while True:
             if etcd := self.replica.etcd:
                 self._etcd = etcd
@@ -86,11 +86,11 @@ class Catalog(Mirror):
                         await self._follow(etcd)
                 except (UnavailableError, codec.DamagedError) as error:
                     if self.loads > loads:
-                        log.warning("reloading the mirror: %s", error)
+                        log.warning("reloading the image: %s", error)
             await asyncio.sleep(_POLL_S)
 
     async def barrier(self, timeout_s: float = 1.0) -> None:
-        """Returns once the mirror has everything that was committed before the call."""
+        """Returns once the image has everything that was committed before the call."""
         # A round that has begun may be too early for this caller, so all who come meanwhile share the next.
         self._next_round = self._next_round or asyncio.get_running_loop().create_future()
         self._round_wanted.set()
@@ -109,7 +109,7 @@ class Catalog(Mirror):
         try:
             await within(waiter, timeout_s)
         except TimeoutError:
-            raise UnavailableError("this controller's mirror is behind") from None
+            raise UnavailableError("this controller's image is behind") from None
         finally:
             del self._waiters[waiter]
 
@@ -150,7 +150,7 @@ class Catalog(Mirror):
         return revision
 
     async def read(self, kind: type[R], names: Iterable[str], *, revision: int = 0) -> dict[str, R]:
-        """Reads records by name, at `revision` or else no older than the mirror.
+        """Reads records by name, at `revision` or else no older than the image.
 
         Call `barrier` first for the latest.
         """

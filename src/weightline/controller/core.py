@@ -226,7 +226,7 @@ class Core:
                 tasks.create_task(work())
 
     async def barrier(self) -> None:
-        """Waits until the mirror has every earlier commit, trying again through a failover."""
+        """Waits until the image has every earlier commit, trying again through a failover."""
         self._health.refuse_if_others_serve()
         await self.catalog.barrier(self._health.hold_calls_s)
 

@@ -27,14 +27,14 @@ class Health:
     def __init__(self, clock: Clock, catalog: Catalog, mesh: Mesh) -> None:
         self.fit = False
         self.starting = True
-        """No controller has a mirror yet, so agents may as well wait here as pay for another handshake."""
+        """No controller has an image yet, so agents may as well wait here as pay for another handshake."""
         self._all_starting_s = 0.0
         self._clock = clock
         self._catalog = catalog
         self._mesh = mesh
         self._slow = False
         self._position = 0, 0
-        """The mirror's generation and revision. Each generation counts its revisions afresh."""
+        """The image's generation and revision. Each generation counts its revisions afresh."""
         self._advanced_s = 0.0
         self._advanced_at = -math.inf
         self._goal = 0, 0
@@ -42,7 +42,7 @@ class Health:
 
     @property
     def still_s(self) -> float:
-        """Since the mirror last advanced."""
+        """Since the image last advanced."""
         return self._clock.awake_s - self._advanced_s
 
     @property
@@ -69,9 +69,9 @@ class Health:
         if position != self._position:
             self._position, self._advanced_s = position, awake_s
             self._advanced_at = self._clock.monotonic()
-        # A mirror that is not loaded may be of an earlier generation than its controller's disk.
-        mirrors = (pulse for name, pulse in mesh.pulses.items() if pulse.loaded and mesh.hears(name))
-        ahead = max(((pulse.replica.generation, pulse.revision) for pulse in mirrors), default=(0, 0))
+        # An image that is not loaded may be of an earlier generation than its controller's disk.
+        images = (pulse for name, pulse in mesh.pulses.items() if pulse.loaded and mesh.hears(name))
+        ahead = max(((pulse.replica.generation, pulse.revision) for pulse in images), default=(0, 0))
         if position >= self._goal or ahead < self._goal:
             self._goal, self._goal_set_s = ahead, awake_s
         behind = awake_s - self._goal_set_s > BEHIND_S
@@ -79,7 +79,7 @@ class Health:
         unheard = mesh.unheard_by_s(leader) - self.still_s > UNHEARD_S and self.still_s < BEHIND_S
         in_minority = 2 * sum(mesh.hears(member.name) for member in catalog.members) <= len(catalog.members)
         if any(pulse.loaded for name, pulse in mesh.pulses.items() if mesh.hears(name)):
-            # Only a controller that started along with the others is about to have a mirror too.
+            # Only a controller that started along with the others is about to have an image too.
             self._all_starting_s = self._all_starting_s or -STARTING_GRACE_S
         elif not in_minority:
             self._all_starting_s = awake_s
@@ -88,9 +88,9 @@ class Health:
         self.starting = not catalog.loaded and awake_s - self._all_starting_s < STARTING_GRACE_S
         self._slow = mesh.name in catalog.slow
         faults = {
-            "it has no mirror": not catalog.loaded,
+            "it has no image": not catalog.loaded,
             "its commits are slow": self._slow,
-            "its mirror is behind": behind,
+            "its image is behind": behind,
             "the leader does not hear it": unheard,
             "it is cut off from the majority": in_minority and self.still_s > ISOLATED_S,
         }

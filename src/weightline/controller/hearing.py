@@ -37,7 +37,7 @@ class Hearing:
         leader = self._catalog.fence.leader if self._catalog.fence else mesh.name
         if self.hears_quorum(mesh.name) and heard.get(leader, running) <= heard[mesh.name]:
             self._heard_all_s = awake_s
-        # Without a mirror it turns agents away, and they take a while to come back.
+        # Without an image it turns agents away, and they take a while to come back.
         deaf = awake_s - self._heard_all_s > DEAF_AFTER_S or not self._catalog.loaded
         self._telemetry.set_deaf(deaf, self._clock.listening_s)
         pairs = ((name, other) for name, others in heard.items() for other in running - others)

@@ -24,7 +24,7 @@ log = logging.getLogger(__name__)
 def run(config: ControllerConfig, amend: Amendment | None = None, network: Network = HOST_NETWORK) -> None:
     # With a heap each, gRPC's threads would all keep the memory of the largest reply that they received.
     ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
-    # A full collection walks the whole mirror, so it must be rare.
+    # A full collection walks the whole image, so it must be rare.
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)
     try:

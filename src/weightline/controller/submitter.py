@@ -60,7 +60,7 @@ class Submitter:
         unless_used: str | None = None,
         saving: str = "",
     ) -> Outcome:
-        """Returns once the change is committed and in this controller's mirror."""
+        """Returns once the change is committed and in this controller's image."""
         self._health.refuse_if_others_serve()
         if self.prepare:
             await self.prepare(command)

@@ -13,7 +13,7 @@ from msgspec.structs import asdict, replace
 
 from weightline.etcd.gossip import Membership
 from weightline.records.base import Data
-from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence, MirroredRecord, Record
+from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence, LiveRecord, Record
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
 
@@ -72,7 +72,7 @@ class DamagedError(WeightlineError):
 
 KINDS: tuple[type[Record], ...] = get_args(Record)
 PREFIXES: dict[type, bytes] = {kind: f"{kind.__struct_config__.tag}/".encode() for kind in KINDS}
-LIVE_PREFIXES = tuple(PREFIXES[kind] for kind in get_args(MirroredRecord))
+LIVE_PREFIXES = tuple(PREFIXES[kind] for kind in get_args(LiveRecord))
 _KINDS_BY_TAG = {prefix[:-1]: kind for kind, prefix in PREFIXES.items()}
 _DECODERS: dict[type[Record], Any] = {kind: msgpack.Decoder(kind).decode for kind in KINDS}
 _DECODERS[Enrolment] = _decode_enrolment

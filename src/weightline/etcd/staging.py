@@ -2,7 +2,7 @@
 
 Such a commit is staged: its parts are first stored under `staged/`, where they change nothing. Writing the
 marker then commits it. From there on anyone can finish it, one part a transaction, and no other commit is let
-through until the last part has removed the marker. Mirrors apply all the parts as one change.
+through until the last part has removed the marker. Images apply all the parts as one change.
 """
 
 from collections.abc import Iterable, Iterator, Sequence

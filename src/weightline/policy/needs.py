@@ -7,7 +7,7 @@ from typing import NamedTuple, assert_never
 from weightline.policy.state import CatalogState
 from weightline.records.anywhere import Dealings, RemoteStart, Split
 from weightline.records.attachments import Attachment, Binding, Stage
-from weightline.records.catalog import MirroredRecord
+from weightline.records.catalog import LiveRecord
 from weightline.records.changes import LoggedChange
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
@@ -147,7 +147,7 @@ def unheard_machine(state: CatalogState) -> str:
     return min((n for n in names if not (n in state.machines and state.machines[n].is_given_up)), default="")
 
 
-def _records(state: CatalogState, versions: Iterable[str]) -> Iterator[MirroredRecord]:
+def _records(state: CatalogState, versions: Iterable[str]) -> Iterator[LiveRecord]:
     for kind, table in state.tables.items():
         if issubclass(kind, _NamedAfterVersions):
             yield from filter(None, map(table.get, versions))
@@ -155,14 +155,14 @@ def _records(state: CatalogState, versions: Iterable[str]) -> Iterator[MirroredR
             yield from table.values()
 
 
-def _among(versions: Container[str], state: CatalogState, record: MirroredRecord) -> Iterator[Need]:
+def _among(versions: Container[str], state: CatalogState, record: LiveRecord) -> Iterator[Need]:
     for copies, use, holder in _needs_of(state, record):
         for copy in copies:
             if (version := version_of(copy)) in versions:
                 yield Need(version, use, holder, record.alias if isinstance(record, Attachment) else "")
 
 
-def _needs_of(state: CatalogState, record: MirroredRecord) -> Iterator[tuple[Iterable[str], Use, str]]:
+def _needs_of(state: CatalogState, record: LiveRecord) -> Iterator[tuple[Iterable[str], Use, str]]:
     if isinstance(record, Start):
         yield record.spec.versions, Use.START, record.replica_id
         if record.reload:

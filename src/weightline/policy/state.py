@@ -1,4 +1,4 @@
-"""The mirrored records, with the indexes that every reader needs."""
+"""The live records, with the indexes that every reader needs."""
 
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
@@ -9,7 +9,7 @@ from weightline.policy.quotas import Quotas
 from weightline.policy.uncounted import Uncounted
 from weightline.records.anywhere import Dealings, RemoteStart, Split
 from weightline.records.attachments import Attachment, Binding, Target
-from weightline.records.catalog import Change, Deletion, MirroredRecord
+from weightline.records.catalog import Change, Deletion, LiveRecord
 from weightline.records.changes import LoggedChange
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
@@ -30,7 +30,7 @@ from weightline.records.versions import Version
 
 Key = TypeVar("Key")
 Filed = TypeVar("Filed", Attachment, Binding, Deployment)
-Transition = tuple[MirroredRecord | None, MirroredRecord | None]
+Transition = tuple[LiveRecord | None, LiveRecord | None]
 """A record before and after a change."""
 
 
@@ -69,7 +69,7 @@ def _file(
 
 
 class CatalogState:
-    """One table for each kind of mirrored record, and indexes over them."""
+    """One table for each kind of live record, and indexes over them."""
 
     def __init__(self) -> None:
         self.versions: dict[str, Version] = {}
@@ -334,7 +334,7 @@ class CatalogState:
         ]
 
     def apply(self, change: Change) -> Transition:
-        """Records that are not mirrored change nothing and give (None, None)."""
+        """Records that are not live change nothing and give (None, None)."""
         if type(change) is Start:
             earlier, self.starts[change.name] = self.starts.get(change.name), change
             self._index_start(earlier, change)

@@ -54,7 +54,7 @@ class Expiry(Data, tag="expiry"):
     """How large their records are."""
 
 
-MirroredRecord = (
+LiveRecord = (
     Version
     | Machine
     | Inventory
@@ -85,7 +85,7 @@ MirroredRecord = (
     | NamedToken
     | LoggedChange
 )
-Record = MirroredRecord | EndedStart | Request | Expiry | PurgedManifest
+Record = LiveRecord | EndedStart | Request | Expiry | PurgedManifest
 
 
 class Deletion(Data):

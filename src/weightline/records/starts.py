@@ -397,7 +397,7 @@ class Start(Data, tag="start"):
 
 
 class EndedStart(Data, tag="ended"):
-    """Kept apart from live starts, out of the mirror."""
+    """Kept apart from live starts, out of the image."""
 
     name: str
     start: Start

@@ -163,7 +163,7 @@ class SharedNames:
                 await self.make_known(_versions_in(command))
 
     async def make_known(self, versions: Iterable[str]) -> None:
-        """Returns once the mirror has those that exist, and that this site may know of."""
+        """Returns once the image has those that exist, and that this site may know of."""
         known = self._catalog.state.versions
         if not (missing := [name for name in dict.fromkeys(map(version_of, versions)) if name not in known]):
             return

@@ -57,7 +57,7 @@ async def test_a_commit_succeeds_only_on_the_latest_fence(catalogs: list[Catalog
         assert catalog.fence == Fence("c0", 1, 1)
 
 
-async def test_every_mirror_sees_each_commit_once_whole_and_in_order(catalogs: list[Catalog]) -> None:
+async def test_every_image_sees_each_commit_once_whole_and_in_order(catalogs: list[Catalog]) -> None:
     logs = [[] for _ in catalogs]
     for catalog, log in zip(catalogs, logs, strict=True):
         catalog.on_change = lambda changes, c=catalog, log=log: log.append((c.revision, len(changes)))

@@ -116,7 +116,7 @@ async def test_a_member_whose_disk_is_rolled_back_is_not_resumed(replicas: Repli
 async def test_a_resumed_members_damage_is_not_copied(
     replicas: Replicas, damage: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """The value is one that no mirror reads, and the damaged member leads, so it would be the source."""
+    """The value is one that no image reads, and the damaged member leads, so it would be the source."""
     await replicas.write(Request("start/k", "precious", ()))
     # Enough entries for a snapshot, which sends the leader's database itself to those that join.
     etcd = replicas.catalogs["c0"].connection()

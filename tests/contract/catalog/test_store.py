@@ -9,7 +9,7 @@ from aetcd import rpc
 from msgspec.structs import replace
 
 from tests.support.catalog.replicas import Replicas, database, note, retried, rot, running_replicas, until
-from weightline.catalog.mirror import watch_revisions
+from weightline.catalog.image import watch_revisions
 from weightline.etcd import codec
 from weightline.etcd.client import UnavailableError
 from weightline.etcd.supervisor.upkeep import Limits
@@ -31,7 +31,7 @@ async def test_of_racing_commits_on_one_fence_exactly_one_wins(replicas: Replica
         assert catalog.fence == Fence(winners[0], 1, 0)
 
 
-async def test_every_mirror_sees_each_batch_once_and_whole(replicas: Replicas) -> None:
+async def test_every_image_sees_each_batch_once_and_whole(replicas: Replicas) -> None:
     seen = {name: [] for name in replicas.names}
     for name, catalog in replicas.catalogs.items():
         catalog.on_change = lambda changes, c=catalog, log=seen[name]: log.append((c.revision, len(changes)))

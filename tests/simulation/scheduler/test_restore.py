@@ -13,7 +13,7 @@ from weightline.policy.scheduler import Scheduler, SchedulerSettings
 from weightline.policy.scheduler.scheduler import SWEEP_S
 from weightline.policy.state import CatalogState
 from weightline.records import commands
-from weightline.records.catalog import MirroredRecord
+from weightline.records.catalog import LiveRecord
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.reports import Presence, Report
 from weightline.records.starts import EndedStart, Start, StartSpec, State
@@ -32,7 +32,7 @@ class World:
         self.generation = self.incarnation = 0
         self.news: deque[Report | Inventory] = deque()
         self.adoptions: deque[commands.AdoptServers] = deque()
-        self.backups: list[list[MirroredRecord]] = [[]]
+        self.backups: list[list[LiveRecord]] = [[]]
         self.orders = None
         self.agent = FakeAgent("m0", 10**9, lambda: self.now, self._hear, 0.0)
         self.restore()

@@ -120,7 +120,7 @@ class Replicas:
         shutil.copytree(self.folder / f"{name}-old", self.folder / name)
 
     async def settled(self) -> None:
-        """Until every replica that runs votes and has its mirror."""
+        """Until every replica that runs votes and has its image."""
 
         def ready() -> bool:
             for task in (task for tasks in self.tasks.values() for task in tasks if task.done()):

@@ -43,7 +43,7 @@ class Consensus:
 
 
 class FakeCatalog(Catalog):
-    """The real mirror, fed from `Consensus`."""
+    """The real image, fed from `Consensus`."""
 
     def __init__(self, consensus: Consensus, replica: object, process: Process) -> None:
         super().__init__(replica)

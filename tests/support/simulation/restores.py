@@ -15,7 +15,7 @@ from weightline.policy.orders import adoption_for, orders_for, wishes_changed
 from weightline.policy.scheduler import Scheduler, SchedulerSettings
 from weightline.policy.state import CatalogState, machines_in
 from weightline.records import commands
-from weightline.records.catalog import MirroredRecord
+from weightline.records.catalog import LiveRecord
 from weightline.records.deployments import Deployment, DeploymentChanges
 from weightline.records.levels import LEVEL
 from weightline.records.loads import Ability, Step
@@ -70,12 +70,10 @@ class Restores:
         assert self.ask(**changes) is None
         self.run(30)
 
-    def back_up(self) -> list[MirroredRecord]:
+    def back_up(self) -> list[LiveRecord]:
         return [record for table in self.catalog.tables.values() for record in table.values()]
 
-    def restore(
-        self, backup: list[MirroredRecord], with_facts: bool = True, awaits_facts: bool = False
-    ) -> None:
+    def restore(self, backup: list[LiveRecord], with_facts: bool = True, awaits_facts: bool = False) -> None:
         self.generation, self.revision, self.catalog = self.generation + 1, 1, CatalogState()
         for record in backup:
             self.catalog.apply(record)

@@ -136,7 +136,7 @@ class World:
         async def read() -> None:
             with suppress(WeightlineError):
                 await core.barrier()
-                assert core.catalog.revision >= committed, f"{controller.name} answered from a stale mirror"
+                assert core.catalog.revision >= committed, f"{controller.name} answered from a stale image"
                 for start in (each for each in core.catalog.state.starts.values() if not each.member):
                     self.referee.shown(process, start, *Renderer(core).progress(start))
 

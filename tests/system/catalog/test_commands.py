@@ -199,7 +199,7 @@ def test_an_accepted_loss_undoes_no_purge_or_revocation(up: Up, remembered_by: s
         assert [machine.name for machine in client.machines()] == ["m0"]
 
 
-def test_a_purged_version_leaves_the_mirror_and_still_shows_and_guards_its_files(
+def test_a_purged_version_leaves_the_image_and_still_shows_and_guards_its_files(
     up: Up, tmp_path: Path
 ) -> None:
     cluster, backup = up(machines=1, controllers=1), tmp_path / "catalog.backup"

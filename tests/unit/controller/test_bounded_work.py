@@ -78,9 +78,9 @@ def test_manifests_that_would_not_fit_in_one_message_are_sent_in_parts_before_th
         version = replace(version, files=(replace(version.files[0], path="x" * 2_100_000),))
         state.apply(Version(version.version, version, 1, 0.0))
         state.apply(Start(f"s-{number}", StartSpec(version.version), State.QUEUED, 0.0, "m0"))
-    mirror = SimpleNamespace(state=state, generation=1, revision=1, format=3)
+    image = SimpleNamespace(state=state, generation=1, revision=1, format=3)
     sessions = agents.AgentSessions(
-        SimpleNamespace(awake_s=0.0, listening_s=0.0), mirror, Mock(still_s=0.0), Mock(), Mock()
+        SimpleNamespace(awake_s=0.0, listening_s=0.0), image, Mock(still_s=0.0), Mock(), Mock()
     )
     channel = Mock(send=lambda *messages: sent.extend(messages))
     session = sessions._sessions["m0"] = agents._Session("m0", channel, incarnation=1)

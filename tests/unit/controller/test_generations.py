@@ -23,7 +23,7 @@ OLD, NEW = 100, 200
         (NEW + 1, 1, True, False),
     ],
 )
-def test_a_mirror_is_behind_only_a_loaded_one_that_is_further_on(generation, revision, loaded, fit):
+def test_an_image_is_behind_only_a_loaded_one_that_is_further_on(generation, revision, loaded, fit):
     clock = SimpleNamespace(awake_s=0.0, stretch=1.0, monotonic=lambda: 0.0)
     catalog = SimpleNamespace(generation=NEW, revision=7, fence=None, loaded=True, slow=())
     catalog.members, catalog.replica = [SimpleNamespace(name="c1")], SimpleNamespace(is_passed_over=False)

@@ -1,4 +1,4 @@
-"""The HTTP API, which every controller serves from its own mirror."""
+"""The HTTP API, which every controller serves from its own image."""
 
 from weightline.controller.api.server import serve
 

@@ -1,4 +1,4 @@
-"""What handlers share: the controller, and the indexes and events that follow its mirror."""
+"""What handlers share: the controller, and the indexes and events that follow its image."""
 
 import asyncio
 from collections import deque
@@ -94,7 +94,7 @@ class Api:
         return principal.role if (principal := self.principals.of(request)) else None
 
     async def catch_up(self) -> None:
-        """Returns once the mirror has all that any client has been shown."""
+        """Returns once the image has all that any client has been shown."""
         await self.core.barrier()
         self.render.doubts.answered(self.core.monotonic())
 
@@ -150,11 +150,11 @@ class Api:
         raise WeightlineError.of(unknown_version(name, own_site(self.state.sites)))
 
     async def whole_version(self, name: str) -> Version:
-        """A version with its manifest, even if that has been moved out of the mirror."""
+        """A version with its manifest, even if that has been moved out of the image."""
         return await with_files(self.core.catalog, self.version(name))
 
     def require_all_versions(self) -> None:
-        """Just after a restore, a version that the mirror lacks may be saved all the same."""
+        """Just after a restore, a version that the image lacks may be saved all the same."""
         if self.core.catalog.recovering:
             raise WeightlineError.of(STILL_RECOVERING)
 
@@ -189,7 +189,7 @@ class Api:
         return [start for start in await self.read_records(ids) if not start.is_hidden]
 
     async def recall_events(self, position: Position) -> None:
-        """Extends the log back to a position from before this mirror was loaded, if etcd still has it."""
+        """Extends the log back to a position from before this image was loaded, if etcd still has it."""
         log = self.events
         async with self._replaying:
             oldest = log.oldest
@@ -208,7 +208,7 @@ class Api:
         if self._loads != self.core.catalog.loads:
             self._rebuild()
         if revision == self.events.newest.revision:
-            # This change belongs to a load of the mirror, which the rebuilt index already reflects.
+            # This change belongs to a load of the image, which the rebuilt index already reflects.
             return
         if leads := self.core.leader() == self.core.config.name:
             start_metrics.count(transitions, ended, self.usage)
@@ -284,7 +284,7 @@ class Api:
         await self.pacer.collect(map(self._index_if_new, records))
 
     def _index_if_new(self, record: EndedStart) -> None:
-        # If it is indexed already, the mirror is following it.
+        # If it is indexed already, the image is following it.
         if record.name not in self.starts and not record.start.is_hidden:
             self.starts.put(record.start)
 

@@ -35,7 +35,7 @@ class EventLog:
         self.restart(0, 0)
 
     def restart(self, generation: int, revision: int) -> None:
-        """Empties the log after the mirror has jumped to this revision, since earlier events are unknown."""
+        """Empties the log after the image has jumped to this revision, since earlier events are unknown."""
         self.oldest = self.newest = Position(generation, revision)
         self.has_overflowed = False
         self._events: list[_Event] = []

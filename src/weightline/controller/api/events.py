@@ -18,7 +18,7 @@ from weightline.records.views import Body
 
 TICK_S = 0.25
 CUT_OFF_S = 3.0
-"""The scheduler commits several times a second, so a mirror that is still for this long is cut off."""
+"""The scheduler commits several times a second, so an image that is still for this long is cut off."""
 EVENT_STREAM = "text/event-stream"
 
 Reader = Callable[[Position], tuple[list[bytes], Position]]

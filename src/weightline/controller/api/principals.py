@@ -19,7 +19,7 @@ class Principals:
         self._file = core.tokens
 
     def of(self, request: web.Request) -> Principal | None:
-        """By the mirror as it is."""
+        """By the image as it is."""
         if forwarded := forwarded_by(request):
             return forwarded.principal
         if (secret := token_of(request)) is None:
@@ -47,7 +47,7 @@ class Principals:
         return self.require(request)
 
     async def confirm(self, request: web.Request) -> None:
-        """For each call with a named token. The mirror then has every earlier revocation and team."""
+        """For each call with a named token. The image then has every earlier revocation and team."""
         if not await self.look_up(token_of(request) or ""):
             self.require(request)
 

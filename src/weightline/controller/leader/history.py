@@ -1,4 +1,4 @@
-"""Records outside the mirror: indexing them as they are written, and deleting them when they are old."""
+"""Records outside the image: indexing them as they are written, and deleting them when they are old."""
 
 from collections import defaultdict
 from collections.abc import Callable, Container

@@ -222,7 +222,7 @@ class Leadership:
         fence, mesh = self._catalog.fence, self._mesh
         if fence is None or mesh.has_hung_up(fence.leader):
             return PATIENCE_IF_GONE_S
-        # After a restart the fence names a controller that has no term, and perhaps no mirror yet.
+        # After a restart the fence names a controller that has no term, and perhaps no image yet.
         pulse = mesh.pulses.get(fence.leader)
         if not self._terms_began_s and (fence.leader == mesh.name or (pulse and not pulse.revision)):
             return 0.0
@@ -236,7 +236,7 @@ class Leadership:
         catalog = self._catalog
         old = catalog.fence
         new = Fence(self._mesh.name, old.epoch + 1 if old else 1, 0)
-        # Winning proves that the mirror is whole: no other write can have followed the fence that it shows.
+        # Winning proves that the image is whole: no other write can have followed the fence that it shows.
         if await catalog.commit(old, new, [], CAMPAIGN_TIMEOUT_S) is None:
             await catalog.barrier()
             last = catalog.fence

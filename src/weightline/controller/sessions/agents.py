@@ -328,7 +328,7 @@ class AgentSessions:
                 self._spawn(self._announce(session, message.deadline.shifted(self._clock.now())))
             case GivingUp() if active:
                 self._spawn(self.on_giving_up(session.name, message, session.channel.send))
-            # A mirror that is behind may not know that the visitor's site has been removed.
+            # An image that is behind may not know that the visitor's site has been removed.
             case Visited(id=number) if active and self._health.still_s <= STALE_AFTER_S:
                 self._spawn(
                     self.on_visited(

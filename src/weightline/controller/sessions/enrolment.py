@@ -79,7 +79,7 @@ class _EnrolmentHandler:
         )
 
     async def _check_enrolled(self, name: str, credential: str) -> None:
-        # A stale mirror would renew the certificate of a machine that was just forgotten.
+        # A stale image would renew the certificate of a machine that was just forgotten.
         await self._core.barrier()
         enrolment = self._core.catalog.state.enrolments.get(name)
         if enrolment is None or enrolment.credential != credential:

@@ -78,7 +78,7 @@ class Holders:
         self, machine: str, asked: GivingUp, send: Callable[[Needed | HoldersReading | Vouched], None]
     ) -> None:
         version, holder = self._catalog.state.holdable(asked.version), None
-        # Just after a restore, a version that the mirror lacks may be saved all the same.
+        # Just after a restore, a version that the image lacks may be saved all the same.
         if self._catalog.loaded and ((version and not version.purged) or not self._catalog.recovering):
             try:
                 version = await (
@@ -180,7 +180,7 @@ class Holders:
             with suppress(WeightlineError):
                 answer = await self._ask(machine, question)
                 if version.name in answer.checked and not answer.damaged:
-                    # It may have begun to drain, and be counting on the asker, before this mirror knows.
+                    # It may have begun to drain, and be counting on the asker, before this image knows.
                     await self._catalog.barrier()
                     return machine if self.still_counts(machine, version.name) else None
             return None

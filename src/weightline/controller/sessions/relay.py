@@ -40,7 +40,7 @@ class Relay:
         self._flushed_at = 0.0
         self._senders: dict[str, None] = {}
         self._generation = 0
-        """The mirror's, or 0 before its first load."""
+        """The image's, or 0 before its first load."""
         self._heard_under: set[int] = set()
         """The generations of the news that has come since the last one began."""
         telemetry.set_relaying(mesh.name, True, clock.listening_s)

@@ -1,4 +1,4 @@
-"""Answering this site's gateways about the machines that dial them. Any controller does, from its mirror."""
+"""Answering this site's gateways about the machines that dial them. Any controller does, from its image."""
 
 import asyncio
 from collections import defaultdict

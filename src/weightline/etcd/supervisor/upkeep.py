@@ -54,7 +54,7 @@ async def keep_up(
 ) -> None:
     """`place` gives this member's rank and the number of members, while all of them vote.
 
-    `being_read` gives the revisions that any replica is reading, for a backup or to load its mirror.
+    `being_read` gives the revisions that any replica is reading, for a backup or to load its image.
     Until the copy `is_checked`, a census or a compaction would wipe out the signs of its damage.
     """
     revisions: deque[tuple[float, int]] = deque()

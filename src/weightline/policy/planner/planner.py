@@ -36,7 +36,7 @@ from weightline.policy.planner.steering import Steering
 from weightline.policy.state import CatalogState
 from weightline.records import leases
 from weightline.records.attachments import Binding
-from weightline.records.catalog import MirroredRecord
+from weightline.records.catalog import LiveRecord
 from weightline.records.demand import Demand
 from weightline.records.deployments import Deployment
 from weightline.records.leases import Lease
@@ -117,7 +117,7 @@ class Planner:
         self.wants = steering.wants
         self.next_call_at = steering.next_call_at
 
-    def changed(self, old: MirroredRecord | None, new: MirroredRecord | None, now: float) -> None:
+    def changed(self, old: LiveRecord | None, new: LiveRecord | None, now: float) -> None:
         record, index = new or old, self._index
         if isinstance(record, Machine | Version | PodGroup) or len(self._needs.latest) > REMEMBERED:
             self._needs.latest.clear()

@@ -10,7 +10,7 @@ from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import is_guest, not_allowed, unknown_version
 from weightline.policy.state import CatalogState
 from weightline.records.base import Stamp
-from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, MirroredRecord
+from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, LiveRecord
 from weightline.records.machines import Machine
 from weightline.records.names import part_of, version_of
 from weightline.records.parts import copy_names
@@ -20,7 +20,7 @@ from weightline.records.sites import Site
 from weightline.records.starts import EndedStart, Start, StartSpec, State
 from weightline.records.versions import Version
 
-R = TypeVar("R", bound=MirroredRecord)
+R = TypeVar("R", bound=LiveRecord)
 
 MAX_TICK_S = 1.0
 

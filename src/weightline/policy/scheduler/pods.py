@@ -11,7 +11,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.retention import note_use
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.versions import refuse_under_consent
-from weightline.records.catalog import Deletion, MirroredRecord
+from weightline.records.catalog import Deletion, LiveRecord
 from weightline.records.commands import ClaimPod, DescribeNodes
 from weightline.records.levels import LEVEL, require_format
 from weightline.records.limits import MAX_GPUS
@@ -162,7 +162,7 @@ def is_steered(start: Start) -> bool:
     return start.owner is not None and start.state is State.QUEUED and not start.claimed
 
 
-def as_planned(record: MirroredRecord | None) -> MirroredRecord | None:
+def as_planned(record: LiveRecord | None) -> LiveRecord | None:
     """A Kubernetes node as the planner should see it: a machine for Pods only, with the GPUs left to them."""
     if not (isinstance(record, Machine) and record.spec.kubernetes):
         return record

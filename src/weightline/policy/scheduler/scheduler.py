@@ -42,7 +42,7 @@ from weightline.policy.scheduler.waiting import Waiting
 from weightline.policy.sites.entrances import Entrances
 from weightline.policy.state import CatalogState
 from weightline.records import commands
-from weightline.records.catalog import CATALOG_FORMAT, Change, MirroredRecord
+from weightline.records.catalog import CATALOG_FORMAT, Change, LiveRecord
 from weightline.records.commands import Command, Outcome
 from weightline.records.guidance import Guidance
 from weightline.records.machines import Inventory, Machine
@@ -503,7 +503,7 @@ class Scheduler:
             cache.write(self.planner.demand(cache.now))
             versions.archive_purged(cache)
 
-    def _tell_planner(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
+    def _tell_planner(self, old: LiveRecord | None, new: LiveRecord | None) -> None:
         self.planner.changed(as_planned(old), as_planned(new), self._cache.now)
 
     def _machine_changed(self, old: Machine | None, new: Machine | None) -> None:

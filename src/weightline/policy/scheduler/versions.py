@@ -227,7 +227,7 @@ def archive_purged(cache: SchedulerCache) -> None:
 
 
 def _archive(cache: SchedulerCache, version: Version) -> int:
-    """Moves a purged version's manifest out of the mirror, and returns how many files that had."""
+    """Moves a purged version's manifest out of the image, and returns how many files that had."""
     manifest = version.manifest
     # While a machine holds a copy, the planner needs the files' sizes.
     if not (version.purged and manifest.files) or cache.state.holding_any(version.name):

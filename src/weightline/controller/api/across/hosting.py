@@ -165,7 +165,7 @@ class Hosting:
                     await within(session.grown.wait(), WATCH_S)
                 await within(session.settled.wait(), LINGER_S)
             if not changed:
-                # A mirror that is cut off has no news either.
+                # An image that is cut off has no news either.
                 await self._core.barrier()
         told = list(islice(session.changed.values(), MOST_STARTS))
         news = News(catalog.generation, catalog.revision, tuple(self._own.render.start(s) for _, s in told))

@@ -41,7 +41,7 @@ class OwnSite:
         self._changed.clear()
 
     async def until(self, condition: Callable[[], bool], timeout_s: float) -> bool:
-        """Says whether the mirror came to meet the condition in that time."""
+        """Says whether the image came to meet the condition in that time."""
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while not condition():
@@ -49,7 +49,7 @@ class OwnSite:
         return condition()
 
     async def until_none(self, ids: list[str], is_awaited: Callable[[str], bool], timeout_s: float) -> bool:
-        """It empties the list as it goes, so that no change of the mirror costs a look at them all."""
+        """It empties the list as it goes, so that no change of the image costs a look at them all."""
 
         def none_is_left() -> bool:
             while ids and not is_awaited(ids[-1]):
@@ -61,8 +61,8 @@ class OwnSite:
     async def read(self, ids: Sequence[str]) -> list[Start]:
         """Those that exist, in order, once each.
 
-        The transaction that takes a start out of the mirror also stores its last form, which never
-        changes. So a start that is not in the mirror now is either in the history or unknown.
+        The transaction that takes a start out of the image also stores its last form, which never
+        changes. So a start that is not in the image now is either in the history or unknown.
         """
         found = {id: self._state.live_start(id) for id in ids}
         missing = [id for id, start in found.items() if start is None]

@@ -16,7 +16,7 @@ from weightline.policy.scheduler.deployments.stuck import Stuck
 from weightline.policy.scheduler.further_versions import refuse_unused
 from weightline.policy.scheduler.liveness import REPLACE_WITHIN_S
 from weightline.records.attachments import Target
-from weightline.records.catalog import Deletion, MirroredRecord
+from weightline.records.catalog import Deletion, LiveRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, Desired, Given
 from weightline.records.machines import Machine
@@ -411,7 +411,7 @@ class Deployments:
             self._touch(start)
         self._start_ended |= new is None
 
-    def _changed(self, old: MirroredRecord | None, new: MirroredRecord | None) -> None:
+    def _changed(self, old: LiveRecord | None, new: LiveRecord | None) -> None:
         record = new or old
         if isinstance(new, Deployment):
             self._due[new.name] = None

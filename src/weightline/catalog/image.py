@@ -14,7 +14,7 @@ from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence
 from weightline.records.starts import EndedStart, Start
 
 
-class Mirror:
+class CatalogImage:
     """Loads the catalog's live records, and keeps them current by watching etcd."""
 
     def __init__(self) -> None:
