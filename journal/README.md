@@ -353,6 +353,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [deleted_pods_gpus_count_as_taken](bugs/deleted_pods_gpus_count_as_taken.md) | A gated Pod was told that no node had room, although Kubernetes had freed the GPUs |
 | [deletion_during_recovery_is_not_remembered](bugs/deletion_during_recovery_is_not_remembered.md) | A deletion during a recovery was not remembered |
 | [demoted_token_keeps_its_stream](bugs/demoted_token_keeps_its_stream.md) | A demoted token kept its stream, and the gate's token relabelled plain machines |
+| [denied_key_is_called_a_loss](bugs/denied_key_is_called_a_loss.md) | A refusal of the nodes' rights was reported as a lost file |
 | [dense_module_without_weights_is_saved](bugs/dense_module_without_weights_is_saved.md) | A Dense module with no weights was saved |
 | [deployment_serves_two_contents_of_one_name](bugs/deployment_serves_two_contents_of_one_name.md) | One deployment served two contents under one name |
 | [deployments_pass_the_queue_limit](bugs/deployments_pass_the_queue_limit.md) | Deployments queued more starts than the limit |

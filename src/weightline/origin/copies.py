@@ -2,18 +2,22 @@
 
 from bisect import bisect_right
 from collections.abc import Collection
-from itertools import groupby
+from contextlib import suppress
+from itertools import groupby, islice
 
 import msgspec
 
 from weightline.origin import layout
 from weightline.origin.bucket import PAGE_KEYS, Bucket, Gone
+from weightline.origin.errors import Denied, right_named_in
 from weightline.origin.layout import FILES, FORMAT, Kind, ObjectLink, Record, StoredCopy, copies_in, data_key
 from weightline.origin.listing import exists, is_beyond, just_before, whole_pages
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.reasons import WeightlineError
 
 _FEW_FILES = 48
+_WITNESSES = 4
+"""So many other objects of a bucket are tried, to tell a denied object from a denied bucket."""
 
 
 class Place(msgspec.Struct):
@@ -102,6 +106,34 @@ class Copies:
         except Gone:
             return False
 
+    async def check_served(self, place: Place, size: int) -> None:
+        """Raises Gone if the object is lost, and WeightlineError if that is not known."""
+        try:
+            await place.bucket.check_size(place.key, size, place.version)
+        except Denied as denial:
+            is_lost = False
+            with suppress(Gone):  # A bucket that admits that of another object hides nothing.
+                is_lost = place.bucket is not self._bucket and await self._hides_a_loss(place, denial)
+            raise Gone("is gone") if is_lost else denial from None
+
+    async def _hides_a_loss(self, place: Place, denial: Denied) -> bool:
+        """To those who may not list it, a bucket answers a request for a missing object with a denial.
+
+        Any other right that it names is the real cause. If it names none, it must serve other objects.
+        """
+        if right := right_named_in(denial):
+            return right.startswith("s3:ListBucket")
+        with suppress(Denied):
+            await anext(place.bucket.pages(place.key.rpartition("/")[0]), None)
+            return False
+        links = filter(None, self._links.values())
+        others = (link for link in links if link.key != place.key and self._bucket_of(link) is place.bucket)
+        for link in list(islice(others, _WITNESSES)):
+            with suppress(Denied):
+                await place.bucket.open_object(link.key, {"range": (0, 1), "version": link.version})
+                return True
+        return False
+
     async def place(self, copy: StoredCopy) -> Place:
         if copy.kind is Kind.INLINE:
             return Place(self._bucket, copy.key)
@@ -109,10 +141,13 @@ class Copies:
             self._links[copy.key] = (await self._shared_record(copy)).link
         if (link := self._links.get(copy.key)) is None:
             return Place(self._bucket, data_key(copy.id))
+        return Place(self._bucket_of(link), link.key, link.version)
+
+    def _bucket_of(self, link: ObjectLink) -> Bucket:
         where = (link.bucket_url, *sorted(link.settings.items()))
         if where not in self._linked_buckets:
             self._linked_buckets[where] = self._bucket.elsewhere(link.bucket_url, link.settings)
-        return Place(self._linked_buckets[where], link.key, link.version)
+        return self._linked_buckets[where]
 
     async def record(self, copy: StoredCopy) -> Record:
         if copy.kind is Kind.INLINE:

@@ -73,7 +73,7 @@ def cause_of(error: Exception) -> str:
     if re.search(r"TunnelUnsuccessful|ProxyAuthRequired|status code: 407", summary + detail):
         return "the proxy refused the connection; check HTTPS_PROXY and NO_PROXY"
     if status := re.search(r"status code: (\d+ [A-Za-z ]+)", summary):
-        said = re.search(r"<Message>([^<\n]{1,200})", summary)
+        said = re.search(r"<Message>([^<\n]{1,400})", summary)
         if not said and "<html" in summary.lower():
             return f"a proxy or web server, and not the object store, answered {status[1]}"
         return f"it answered {status[1]}" + (f" ({said[1]})" if said else "")
@@ -84,6 +84,12 @@ def cause_of(error: Exception) -> str:
     if certificate := re.search(r"InvalidCertificate\(\s*(\w+)", detail):
         return f"its certificate was refused ({certificate[1]})"
     return re.sub(r"\?\S+", "", " ".join(summary.split()))[:300]
+
+
+def right_named_in(denial: Denied) -> str | None:
+    """The right that S3 says is lacking, such as `kms:Decrypt`. It tells only callers of its own account."""
+    found = re.search(r"\b(?:s3|s3express|kms|sts):[A-Z]\w+", str(denial))
+    return found[0] if found else None
 
 
 def failed_url(error: Exception) -> str | None:

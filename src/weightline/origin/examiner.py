@@ -15,7 +15,6 @@ from functools import partial
 from weightline.common.chunks import HASH_BYTES, Buffer, hash_chunks
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies, Place
-from weightline.origin.errors import Denied
 from weightline.origin.glance import still_there
 from weightline.origin.layout import Kind, StoredCopy, new_id
 from weightline.origin.read_window import ReadWindow
@@ -166,8 +165,7 @@ class Examiner:
             place = await self._copies.place(copy)
             if copy.kind is Kind.INLINE and (read or closely) and not (copy.unfit or doubted):
                 return await self._reads_right(copy, place)
-            if not await self._is_served(copy, place):
-                return False
+            await self._check_served(copy, place)
             if not (copy.unfit or doubted or closely):
                 return not read or await self._reads_right(copy, place)
             head = asyncio.ensure_future(place.bucket.head(place.key, place.version))
@@ -189,17 +187,9 @@ class Examiner:
         except Gone:
             return False
 
-    async def _is_served(self, copy: StoredCopy, place: Place) -> bool:
-        try:
-            await place.bucket.check_size(place.key, copy.bytes, place.version)
-        except Denied:
-            if copy.kind is not Kind.LINKED:
-                raise
-            # To those who may not list it, a bucket gives this answer for an object that has gone. The
-            # origin has just listed the link, so it is not the nodes' credentials that have lapsed.
-            return False
+    async def _check_served(self, copy: StoredCopy, place: Place) -> None:
+        await self._copies.check_served(place, copy.bytes)
         await self.on_read(1)
-        return True
 
     async def _recorded_at(self, copy: StoredCopy) -> datetime:
         """Raises Gone unless the copy's chunk list is intact."""
@@ -234,9 +224,8 @@ class Examiner:
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
         except WeightlineError:
             # A reply that breaks off says nothing of why. The next one may.
-            if await self._is_served(copy, place):
-                raise
-            raise Gone("is denied") from None
+            await self._check_served(copy, place)
+            raise
         return True
 
     async def _read_range(self, place: Place, start: int, length: int, size: int) -> Buffer:

@@ -162,14 +162,14 @@ async def test_a_damaged_record_of_a_name_is_not_believed_and_is_written_again(o
     assert await cluster.origin.claims_beyond(()) == [(version.manifest, 1)]
 
 
-async def publish_in_place(bucket, cluster: Controllers) -> ObjectLink:
-    (file,) = (await cluster.publish("m:1", w=WEIGHTS)).manifest.files
+async def publish_in_place(bucket, cluster: Controllers, name="m:1", weights=WEIGHTS) -> ObjectLink:
+    (file,) = (await cluster.publish(name, w=weights)).manifest.files
     (copy,) = (await cluster.origin.copies.find([file.sha256]))[file.sha256]
-    link = ObjectLink("s3://models", "theirs/w", "version-1")
+    link = ObjectLink("s3://models", f"theirs/{file.sha256}", "version-1")
     record = replace(await cluster.origin.copies.record(copy), link=link)
     await cluster.origin.bucket.delete(copy.key)
     await cluster.origin.bucket.put(replace(copy, kind=Kind.LINKED).key, msgpack.encode(record))
-    bucket.objects[link.key] = WEIGHTS
+    bucket.objects[link.key] = weights
     return link
 
 
@@ -189,13 +189,48 @@ async def test_an_object_in_place_is_lost_only_if_its_store_says_so(on_s3):
     assert await cluster.leader.examine("m:1")
 
 
-async def test_an_object_in_place_that_nodes_are_denied_is_lost_until_it_is_read(on_s3):
+async def denied_in_place(on_s3, right: str | None, may_list: bool, to_all: bool) -> None:
+    """Denies m:1's object in place, or all of that bucket's."""
     bucket, cluster = on_s3
+    await publish_in_place(bucket, cluster, "other:1", noise(len(WEIGHTS), "other"))
     link = await publish_in_place(bucket, cluster)
-    bucket.fault = refusing("AccessDenied", link.key, ("GET", "HEAD"))
+    assert not await cluster.leader.examine("other:1")
+    message = (
+        f"User: arn:aws:iam::1:role/n is not authorized to perform: {right}" if right else "Access Denied"
+    )
+
+    async def fault(request):
+        is_denied = not may_list if "list-type" in request.query else to_all or link.key in request.path
+        text = f"<Error><Code>AccessDenied</Code><Message>{message}</Message></Error>"
+        return web.Response(status=403, text=text) if is_denied and "/models" in request.path else None
+
+    bucket.fault = fault
+
+
+@pytest.mark.parametrize(("right", "to_all"), [(None, False), ("s3:ListBucket", True)])
+async def test_an_object_in_place_that_a_denial_hides_is_lost_until_it_is_read(on_s3, right, to_all):
+    bucket, cluster = on_s3
+    await denied_in_place(on_s3, right, False, to_all)
     assert await cluster.leader.examine("m:1")
     bucket.fault = None
     assert not await cluster.leader.examine("m:1")
+
+
+@pytest.mark.parametrize(
+    ("right", "may_list", "to_all"),
+    [
+        ("kms:Decrypt", False, False),
+        ("s3:GetObjectVersion", False, False),
+        (None, True, False),
+        (None, False, True),
+    ],
+)
+async def test_a_lack_of_rights_to_an_object_in_place_is_no_loss(on_s3, right, may_list, to_all):
+    bucket, cluster = on_s3
+    await denied_in_place(on_s3, right, may_list, to_all)
+    with pytest.raises(WeightlineError, match=right or "Access Denied"):
+        await cluster.leader.examine("m:1")
+    assert not cluster.damaged("m:1") and not any("doomed" in key for key in bucket.objects)
 
 
 async def test_a_404_in_the_midst_of_a_read_is_not_remembered_as_wrong_bytes(on_s3):
