@@ -19,4 +19,4 @@ def surplus_of(controller: str, agents: Mapping[str, int], leader: str, machines
     share = sum(agents.values()) // len(takers)
     if takers[emptiest] >= share - SLACK_AGENTS - SLACK_SHARE * share:
         return 0, emptiest
-    return max(0, agents[controller] - share), emptiest
+    return max(0, min(agents[controller] - share, share - takers[emptiest])), emptiest

@@ -1,6 +1,6 @@
 """Sharing the agents among the controllers."""
 
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 
 from weightline.policy.balance import LARGE_FLEET, surplus_of
@@ -24,6 +24,7 @@ def settle(agents: dict[str, int], leader: str) -> int:
 
 
 @given(st.lists(st.integers(0, 40) | st.integers(0, 4_000), min_size=1, max_size=7))
+@example([0, 0, 0, 0, 16])
 def test_any_spread_comes_to_rest_with_no_controller_far_below_its_share(counts):
     agents = {f"c{number}": count for number, count in enumerate(counts)}
     settle(agents, "c0")
