@@ -3,7 +3,7 @@
     python -m bench.transfer.relay --gib 8 encrypted plain bare libtorrent
 
 The relay has --cores of its own. It checks every chunk and writes it over its files' old pages, or with
---fresh into new ones. Each way takes its turn in every round. The Python of an installed 0.6.0 runs it too.
+--fresh into new ones. Each way takes its turn in every round. The Python of an installed 0.8.0 runs it too.
 
     encrypted, plain   the agent's transfer service, with and without encryption
     bf16               the same, encrypted, with synthetic BF16 weights, which travel packed
@@ -55,7 +55,7 @@ from weightline.net.pki.identity import Credentials, Role
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Peer, Route
 from weightline.transfer.codec import FloatCodec
-from weightline.transfer.frames import HEADER, TAG_BYTES, Kind
+from weightline.transfer.frames import ENCODINGS, HEADER, TAG_BYTES, Kind
 from weightline.transfer.link import MAX_RUN_BYTES
 from weightline.transfer.service import Transfers
 from weightline.transfer.stream import Streams
@@ -264,7 +264,7 @@ class AgentRun(Run):
 
         def drain(stripe: int) -> None:
             stream = streams.connect(Peer("m", "r", self.addresses["relay"]), 30)
-            stream.send([frame_of(Hello("r", FloatCodec.name))])
+            stream.send([frame_of(Hello("r", encodings=ENCODINGS))])
             unanswered = 0
             for digest in file_order(manifest, stripe, count):
                 first, end = cut(manifest, count)[digest][stripe : stripe + 2]

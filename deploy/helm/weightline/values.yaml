@@ -37,9 +37,6 @@ node:
   # The node's key and configuration.
   statePath: /var/lib/weightline/agent
   kubeletDir: /var/lib/kubelet
-  # Turns the Pods' volumes into mounts that 0.6.0 can take over. It is off because their containers then start unchecked.
-  # Turn it on only just before a `helm rollback` to that release. See journal/container-starts.md.
-  plainMounts: false
   # The most that the store may hold, such as 3.5TB. Default: all that the kubelet's eviction leaves room for.
   disk: ""
   # The most of the page cache that is counted on for verified copies, such as 500GB.

@@ -17,7 +17,6 @@ from weightline.etcd.lasting import Lasting
 from weightline.etcd.reconciling import Keys, Restoration
 from weightline.etcd.supervisor import absence
 from weightline.etcd.supervisor.roster import peer_url
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.replicas import SEEMS_CUT_OFF
 
@@ -26,7 +25,7 @@ _OPENING_S = 600.0
 _NOT_SAVED = (codec.HEADER_KEY, codec.DELETIONS_KEY, codec.CENSUS_KEY)
 
 
-async def back_up(catalog: Catalog, for_old_client: bool = False) -> AsyncIterator[bytes]:
+async def back_up(catalog: Catalog) -> AsyncIterator[bytes]:
     """The whole catalog at one revision, no older than the call. Writes go on meanwhile."""
     etcd = catalog.connection()
     revision = await staging.finish(etcd)
@@ -40,7 +39,7 @@ async def back_up(catalog: Catalog, for_old_client: bool = False) -> AsyncIterat
         header.serials,
         header.predecessors,
     )
-    return write_backup(info, _pages(etcd, info.revision), for_old_client and info.format > SITES_LEVEL)
+    return write_backup(info, _pages(etcd, info.revision))
 
 
 async def _pages(etcd: Etcd, revision: int) -> AsyncIterator[Pairs]:
@@ -71,12 +70,7 @@ async def restore(
     signs = await _knock(catalog, without)
     is_cut_off = not seen_stopped and await _seems_cut_off(catalog, signs)
     _check_absent(catalog, without, signs, answered, is_cut_off)
-    if lost_keys is None:
-        _check_levels(catalog, info.format, f"the backup has format {info.format}")
-    else:
-        _check_levels(
-            catalog, max(info.format, 3), "a drill or a takeover needs every controller to know of it"
-        )
+    _check_levels(catalog, info.format)
     _check_discarded(catalog, discard)
     _check_room(catalog, backup.stat().st_size)
     serials = info.serials if lost_keys is None else {}
@@ -102,10 +96,11 @@ def cannot_restore(catalog: Catalog, why: str) -> WeightlineError:
     return WeightlineError(Code.CONFLICT, message)
 
 
-def _check_levels(catalog: Catalog, needed: int, why: str) -> None:
+def _check_levels(catalog: Catalog, needed: int) -> None:
     heard = catalog.replica.rejoin.recent(monotonic())
     if older := sorted(name for name, news in heard.items() if news.level < needed):
-        raise WeightlineError(Code.CONFLICT, f"{why}; first upgrade {', '.join(older)}", "upgrade_unfinished")
+        message = f"the backup has format {needed}; first upgrade {', '.join(older)}"
+        raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished")
 
 
 def _check_discarded(catalog: Catalog, discard: int | None) -> None:

@@ -9,9 +9,7 @@ from weightline.common import config, logs
 from weightline.records.reasons import Code, WeightlineError
 
 
-def csi(
-    *, node: str, agent: Path, kubelet_dir: Path = Path("/var/lib/kubelet"), check_containers: bool = True
-) -> None:
+def csi(*, node: str, agent: Path, kubelet_dir: Path = Path("/var/lib/kubelet")) -> None:
     """Run the CSI driver, which mounts pinned copies for Pods.
 
     Parameters
@@ -22,12 +20,10 @@ def csi(
         The socket of this node's agent.
     kubelet_dir
         The kubelet's root folder.
-    check_containers
-        Have the copies checked before each container starts. Turn it off only to go back to 0.6.0.
     """
     from weightline.kubernetes.csi.process import run
 
-    run(node, agent, kubelet_dir.absolute(), check_containers)
+    run(node, agent, kubelet_dir.absolute())
 
 
 def node_agent(

@@ -212,15 +212,9 @@ def _await_last_copies(client: Client, names: tuple[str, ...]) -> None:
     def confirm() -> None:
         for name in names:
             _require_draining(client.get_machine(name))
-        try:
-            client.call(
-                "POST", "/v1/fleet/confirm-copies", Page[MachineView], MachinesBody(names), hedge_s=CONFIRM_S
-            )
-        except WeightlineError as error:
-            if error.reason.code is not Code.NOT_FOUND:
-                raise
-            message = "drained, but the controllers cannot check for last copies until they are upgraded"
-            raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished") from None
+        client.call(
+            "POST", "/v1/fleet/confirm-copies", Page[MachineView], MachinesBody(names), hedge_s=CONFIRM_S
+        )
 
     _until_confirmed(lambda: _patiently(confirm), ("last_copy", "last_copy_unchecked"))
 

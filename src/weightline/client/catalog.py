@@ -52,7 +52,7 @@ class CatalogClient(Client):
     def back_up(self, path: Path) -> BackupInfo:
         """The file appears only once it is whole, checked and on disk. A link is followed, and stays."""
         reach = self._access.current()
-        path, headers = backup_target(path), {**reach.headers, views.ANY_FORMAT_HEADER: "true"}
+        path, headers = backup_target(path), reach.headers
         with NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as draft:
             answer = reach.controllers.ask(
                 Call("GET", at_site("/v1/catalog/backup", self.site), None, headers, 30.0, True)

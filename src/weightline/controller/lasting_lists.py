@@ -55,12 +55,7 @@ class LastingLists:
         )
 
     async def read_as_guest(self, cluster: str) -> Lasting:
-        try:
-            return await ask_any(self._sites, RECALL, cluster) or Lasting()
-        except WeightlineError as error:
-            if error.reason.cause != "upgrade_unfinished":
-                raise
-            return Lasting()  # All the trusted sites run 0.7.0, so none has kept anything.
+        return await ask_any(self._sites, RECALL, cluster) or Lasting()
 
     async def write_as_guest(self, facts: Lasting) -> None:
         await ask_any(self._sites, KEEP, facts)

@@ -17,11 +17,10 @@ from weightline.policy.state import Transition
 from weightline.policy.telemetry import Telemetry
 from weightline.protocol.messages import Answer, IdentifyCopies, Query
 from weightline.records.base import Data
-from weightline.records.levels import LEVEL
 from weightline.records.manifests import Manifest
 from weightline.records.names import version_of
 from weightline.records.parts import Parts, part_manifests
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Presence
 from weightline.records.versions import Archived, Version
 
@@ -113,8 +112,6 @@ class LostNames:
 
         async def hear(machine: str) -> None:
             try:
-                if (record := state.machines.get(machine)) and record.spec.level < LEVEL:
-                    raise WeightlineError(Code.CONFLICT, f"{machine} has not been upgraded")
                 for copy, identity in (await self._ask(machine, IdentifyCopies(version))).identities.items():
                     held[copy].add(identity)
             except WeightlineError as error:

@@ -16,7 +16,7 @@ from weightline.net.channel import Channel, frame
 from weightline.net.loss import Counts, LossWatch
 from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials, Role
-from weightline.records.levels import too_old
+from weightline.records.levels import LEAST_LEVEL, too_old
 
 QUIET_S = 0.7
 REDIAL_UNHEARD_S = 3.0
@@ -179,7 +179,7 @@ class Mesh:
             del self._diallers[name]
 
     def _receive(self, name: str, message: BetweenControllers) -> None:
-        if isinstance(message, PeerHeartbeat) and not message.replica.checks_copy:
+        if isinstance(message, PeerHeartbeat) and message.replica.level < LEAST_LEVEL:
             log.error("%s", too_old(f"controller {name}"))
             # It then counts as cut off. If this hung up, it would dial again at once.
             self._inbound[name].on_message = lambda _: None

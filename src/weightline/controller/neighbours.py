@@ -8,7 +8,6 @@ from weightline.etcd.lasting import Lasting
 from weightline.origin import neighbours
 from weightline.origin.neighbours import OUTLIVED, TAKEN_OVER, key_of
 from weightline.origin.tasks import in_parallel
-from weightline.records.levels import SITES_LEVEL
 
 if TYPE_CHECKING:
     from weightline.controller.core import Core
@@ -24,7 +23,7 @@ async def keep_telling_neighbours(core: "Core") -> None:
     looked: object = None
     while True:
         await asyncio.sleep(TICK_S)
-        leads = catalog.loaded and catalog.format >= SITES_LEVEL and core.leader() == core.config.name
+        leads = catalog.loaded and core.leader() == core.config.name
         occasion = catalog.generation, catalog.recovering, core.monotonic() // LOOK_EVERY_S
         if leads and occasion != looked and not (core.recovery.is_drill or core.names.is_guest):
             looked = occasion

@@ -35,7 +35,6 @@ from weightline.records import commands
 from weightline.records.attachments import Attachment
 from weightline.records.catalog import AWAITING_FACTS
 from weightline.records.deployments import DeletedDeployments, Deployment
-from weightline.records.levels import LEVEL, SITES_LEVEL
 from weightline.records.machines import Duty, Enrolment, Machine
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import MOST_RULINGS
@@ -87,7 +86,6 @@ class Recovery:
         self._uploading = Chore(_SAVE_EVERY_S, _ORIGIN_RETRY_S)
         self._serials: tuple[int, dict[str, str]] | None = None
         self._problem = self._upload_problem = ""
-        self._has_no_keeper = False
         self._read_proofs: set[bytes] = set()
         self._recalled = asyncio.Event()
         self.beacon = Beacon(catalog, origin.bucket, self._id_at_origin)
@@ -128,14 +126,14 @@ class Recovery:
         facts = lasting.facts_in(catalog.cluster, (new for _, new in transitions))
         seen = catalog.generation, catalog.revision
         # What vanishes as a new generation is loaded was lost, and not detached.
-        if self._serials and self._serials[0] == catalog.generation and catalog.format >= LEVEL:
+        if self._serials and self._serials[0] == catalog.generation:
             detached = dict(_detaches_in(catalog.state, transitions, seen))
             cordons = dict(_cordons_in(transitions, self._lasting.cordons, seen))
             facts = replace(facts, detached=detached, cordons=cordons)
         if (header := (catalog.generation, catalog.serials)) != self._serials:
             self._serials, serials = header, {name: Serial(seen, each) for name, each in header[1].items()}
             facts = facts.merged(Lasting(serials=serials, predecessors=catalog.predecessors))
-            if catalog.format >= SITES_LEVEL and not (catalog.state.versions or catalog.recovering):
+            if not (catalog.state.versions or catalog.recovering):
                 facts = replace(facts, has_noted_all=True)
         if findings := dict(_findings_in(transitions, seen, catalog.recovering)):
             facts = facts.merged(Lasting(findings=findings))
@@ -190,14 +188,13 @@ class Recovery:
         """Call it between a commit and its acknowledgement, so that a restore repeats what was acknowledged.
 
         It raises unless the facts are at the origin, where the loss of every controller's disk spares them.
-        A guest whose trusted sites all run 0.7.0 has only its disks, and uploads once one is upgraded.
         """
         with suppress(TimeoutError):
             async with asyncio.timeout(_SECURE_S):
                 await self._saving.turn()
                 for earlier in range(_SECURE_TRIES):
                     await asyncio.sleep(earlier * RETRY_S)
-                    if await self._uploading.turn() or self._has_no_keeper:
+                    if await self._uploading.turn():
                         return
         message = (
             "this is in force, but a restore could undo it until the origin has a record of it "
@@ -395,10 +392,7 @@ class Recovery:
 
     def _lost(self, facts: Lasting) -> Iterator[commands.Command]:
         catalog = self._catalog
-        # A leader of level 2 would take a released key for the machine's own.
-        facts = facts if catalog.format >= 3 else replace(facts, released=frozenset())
-        if catalog.format >= LEVEL:
-            yield from late_recalls(catalog.state, facts, catalog.generation)
+        yield from late_recalls(catalog.state, facts, catalog.generation)
         yield from _commands_for(facts, catalog.state, catalog.generation)
 
     async def _repeat(self, lost: Iterator[commands.Command]) -> bool:
@@ -452,7 +446,6 @@ class Recovery:
         except WeightlineError as error:
             log.warning("cannot copy retirements and revocations to the origin yet: %s", error)
             self._upload_problem = str(error)
-            self._has_no_keeper = error.reason.cause == "upgrade_unfinished"
             return False
         return True
 

@@ -27,7 +27,6 @@ from weightline.policy.sites.places import is_guest
 from weightline.policy.sites.upheavals import Account, informed
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import DescribeNodes, NoteCleared
-from weightline.records.levels import LEVEL, require_format
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import Retention, RetentionView
 from weightline.records.versions import Version
@@ -51,7 +50,6 @@ SAVE_S = 3.0
 """A version that was committed longer than this after its claim was written may have been saved again."""
 
 TAGS = Call("tags_and_needs", list[str], list[Tag])
-"""Release 0.7.0 knows too little of what is needed, so it neither answers this nor gets an answer."""
 
 log = logging.getLogger(__name__)
 
@@ -128,7 +126,6 @@ class Retainer:
                     Code.CONFLICT, f"{version} stays, since {GATE_IS_SILENT}", "version_in_use"
                 )
             if needs.answered == needs.question:
-                require_format(core.catalog.format, LEVEL, "a rule for versions that Pods may mount")
                 await core.submit(DescribeNodes({}, question=core.sites.home.rng.randbytes(8).hex()))
             await asyncio.sleep(GATE_POLL_S)
 
@@ -149,9 +146,8 @@ class Retainer:
         by_rule = defaultdict[str, dict[str, list[Tag]]](dict)
         answers: dict[str, list[Tag]] = {}
         accounts: dict[str, Account] = {}
-        failures: dict[str, WeightlineError] = {}
         if names := [name for some in crowded.values() for name in some]:
-            accounts, (answers, failures) = await asyncio.gather(
+            accounts, (answers, _) = await asyncio.gather(
                 self._core.survey.ask(Subjects(tuple(crowded)), ANSWER_S),
                 ask_each(sites, filter(sites.is_reachable, peers), TAGS, names, ANSWER_S),
             )
@@ -159,9 +155,7 @@ class Retainer:
                 for tag in tags:
                     by_rule[tag.name.rpartition(":")[0]].setdefault(site, []).append(tag)
         problem = None
-        if old := [site for site, error in failures.items() if error.reason.cause == "upgrade_unfinished"]:
-            problem = f"nothing goes before the upgrade of {listed(old)}"
-        elif silent := {*peers} - (answers.keys() & accounts.keys()):
+        if silent := {*peers} - (answers.keys() & accounts.keys()):
             problem = f"nothing goes until {listed(silent)} can be asked"
         looks = await asyncio.gather(
             *(self._view(each, by_rule[each.name], accounts, as_new) for each in rules)

@@ -2,8 +2,7 @@
 
 The first frame is a `BackupInfo`. The others are lists of keys and values, as the catalog stores them.
 
-Clients up to 0.7.0 discard a download whose first frame has a format that they do not know. For them a cover
-comes before the true one. Controllers of their releases fail on the second frame, and so restore nothing.
+In a backup that 0.8.0 made for an older client, a frame marked `is_cover` comes before the `BackupInfo`.
 """
 
 import os
@@ -15,12 +14,10 @@ from typing import TypeVar
 
 from blake3 import blake3
 from msgspec import msgpack
-from msgspec.structs import replace
 
 from weightline.etcd import codec
 from weightline.records.base import Data
 from weightline.records.catalog import Record
-from weightline.records.levels import LEAST_LEVEL
 from weightline.records.reasons import Code, WeightlineError
 
 R = TypeVar("R", bound=Record)
@@ -40,14 +37,10 @@ class BackupInfo(Data):
     serials: dict[str, str] = {}
     """Of the controllers' etcd certificates, so that one which never returns can still be revoked."""
     predecessors: frozenset[str] = frozenset()
-    is_cover: bool = False
 
 
-async def write_backup(
-    info: BackupInfo, pages: AsyncIterable[Pairs], covered: bool = False
-) -> AsyncIterator[bytes]:
-    cover = [replace(info, format=LEAST_LEVEL, is_cover=True)] if covered else []
-    opening = _TITLE + b"".join(_frame(msgpack.encode(each)) for each in (*cover, info))
+async def write_backup(info: BackupInfo, pages: AsyncIterable[Pairs]) -> AsyncIterator[bytes]:
+    opening = _TITLE + _frame(msgpack.encode(info))
     hasher = blake3(opening)
     yield opening
     async for pairs in pages:

@@ -164,7 +164,7 @@ class ReplicaNews(Data, tag="replica"):
     problem: str = ""
     """Why it last failed to start or stopped, until it votes again."""
     checks_copy: bool = False
-    """Every release from 0.6.0 on says so, and 0.6.0 reads it."""
+    """Always set, since 0.8.0 refuses a controller that leaves it out."""
     got_damage: bool = False
     """The last copy that it was sent was damaged."""
     unusable: bool = False

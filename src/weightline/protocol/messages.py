@@ -28,8 +28,8 @@ class Hello(Data, tag="hello"):
     incarnation: int
     generation: int
     spec: MachineSpec
-    revoked_digest: int | None = None
-    """That of the last Revoked message, or 0. Without it, 0.6.0 would send no Revoked."""
+    revoked_digest: int = 0
+    """That of the last Revoked message."""
 
 
 class Heartbeat(Data, tag="beat"):
@@ -56,8 +56,6 @@ class Welcome(Data, tag="welcome"):
     """The names of controllers that have been replaced, and must not be obeyed."""
     api: tuple[str, ...] = ()
     """The controllers' URLs, where the agent renews its certificate."""
-    finds_holders: bool = False
-    """Always set, since an agent of 0.6.0 sends no GivingUp without it."""
 
 
 class Revoked(Data, tag="revoked"):

@@ -7,8 +7,6 @@ from msgspec import Meta
 from weightline.records.views import Body, Name, Names, View
 
 SEEMS_CUT_OFF = "seems_cut_off"
-ANY_FORMAT_HEADER = "Weightline-Any-Format"
-"""Weightline's own client says with it that it keeps a backup whose format it does not know."""
 
 
 class ReplicaView(View):

@@ -138,7 +138,7 @@ class Report(Data, tag="report"):
     lost_files: tuple[str, ...] = ()
     """The SHA-256s that it has lately found missing or wrong at the origin, in a fetch or in a look."""
     remains: tuple[str, ...] | None = None
-    """Versions of which it may have good files but no listed copy. Agents before 0.6.0 leave it out."""
+    """Versions of which it may have good files but no listed copy. A controller of 0.8.0 refuses None."""
     protected: tuple[str, ...] = ()
     """The copies that it was last told never to evict, so that every controller knows the leader's choice."""
     roomless: tuple[str, ...] = ()

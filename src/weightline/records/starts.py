@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from weightline.records.base import Data, OpenEnum, Stamp
 from weightline.records.limits import MAX_SPEC_BYTES
 from weightline.records.loads import Goal, Wanted
-from weightline.records.names import PART_MARK, copy_name, part_of, shown, version_of
+from weightline.records.names import copy_name, part_of, shown, version_of
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.versions import Terms
 
@@ -123,12 +123,6 @@ class StartSpec(Data):
     def whole(self) -> "StartSpec":
         """What the replica asked for, which is the same for all its members."""
         return self if self.part is None else replace(self, part=None)
-
-    @property
-    def level(self) -> int:
-        """What the controllers and the machine's agent need in order to understand all of it."""
-        spans = (self.machines or 1) > 1 or any(PART_MARK in name for name in self.versions)
-        return 3 if spans or self.priority or self.preemptible else 1
 
     def gives_way_to(self, other: "StartSpec") -> bool:
         return self.preemptible and self.priority < other.priority

@@ -18,7 +18,6 @@ from weightline.policy.state import Transition
 from weightline.records.base import Data
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import NoteBench
-from weightline.records.levels import LEVEL, require_format
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Fact, Taken
 from weightline.records.sites import Bench, Site
@@ -26,7 +25,7 @@ from weightline.records.teams import owner_of
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
 from weightline.sites.peers import listed, nearest_trusted, shares_names
-from weightline.sites.rulings import TELL, Hearsay
+from weightline.sites.rulings import Hearsay
 
 ANSWER_S = 3.5
 AGAIN_S = 0.2
@@ -111,17 +110,11 @@ class Quorum:
     async def _ask(self, peer: str, poll: Poll, bench: Bench) -> Ballot | None:
         with suppress(WeightlineError, TimeoutError):
             async with asyncio.timeout(ANSWER_S):
-                try:
-                    while (ballot := await self._sites.ask(peer, POLL, poll)).bench != bench:
-                        if bench != bench_of(self._home.known):
-                            return None
-                        await asyncio.sleep(AGAIN_S)
-                    return ballot
-                except WeightlineError as error:
-                    if error.reason.cause == "upgrade_unfinished":
-                        # A site of 0.7.0 has no standing, so it counts only if all sites answer.
-                        await self._sites.ask(peer, TELL, (poll.vote,) if poll.vote else ())
-                        return Ballot(bench)
+                while (ballot := await self._sites.ask(peer, POLL, poll)).bench != bench:
+                    if bench != bench_of(self._home.known):
+                        return None
+                    await asyncio.sleep(AGAIN_S)
+                return ballot
         return None
 
     async def _ballot(self, poll: Poll) -> Ballot:
@@ -140,7 +133,7 @@ class Quorum:
         return Ballot(bench_of(state.sites), benches_in(state, catalog.generation), (*filter(None, facts),))
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
-        term = self._home.term, self._catalog.loaded, self._catalog.format
+        term = self._home.term, self._catalog.loaded
         if term != self._term or any(type(new or old) is Site for old, new in transitions):
             self._term = term
             self._due.set()
@@ -158,7 +151,7 @@ class Quorum:
     def _lagging_site(self) -> Site | None:
         """This one, if this controller leads it and it has yet to catch up."""
         home, catalog, me = self._home, self._catalog, self._home.me
-        if not (me and home.leads) or me.guest or me.removed or home.is_drill() or catalog.format < LEVEL:
+        if not (me and home.leads) or me.guest or me.removed or home.is_drill():
             return None
         return None if benches_in(catalog.state, catalog.generation) == (bench_of(home.known),) else me
 
@@ -186,7 +179,6 @@ class Quorum:
         """After this, the site votes on no earlier bench, and tells whoever catches up later of this one."""
         catalog, state = self._catalog, self._catalog.state
         await self._require_whole()
-        require_format(catalog.format, LEVEL, "a majority of sites")
         await self._home.submit(NoteBench(bench, catalog.generation))
         await self._hearsay.record(*(Taken.by(v) for n, v in state.versions.items() if n not in state.taken))
         return benches_in(state, catalog.generation)

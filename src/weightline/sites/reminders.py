@@ -63,11 +63,7 @@ class Reminders:
         if self._signed is None or self._signed[0] != Receipt(home.catalog.cluster, known):
             receipt = Receipt(home.catalog.cluster, known)
             self._signed = receipt, home.trust.sign(msgpack.encode(receipt))
-        try:
-            await ask_any(self._sites, KEEP_RECEIPT, self._signed[1])
-        except WeightlineError as error:
-            if error.reason.cause != "upgrade_unfinished":
-                raise
+        await ask_any(self._sites, KEEP_RECEIPT, self._signed[1])
 
     async def _listen_as_guest(self) -> None:
         """A cluster that has forgotten its join cannot know that it is a guest, but has no versions."""

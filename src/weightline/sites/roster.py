@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from weightline.policy.sites.membership import Rank, believed, news_in, rank
 from weightline.records.commands import MergeSites
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.reasons import WeightlineError
 from weightline.records.sites import Site
 from weightline.sites.home import Home
@@ -87,7 +86,7 @@ class Roster:
     async def take_name(self) -> None:
         """Commits the name in the configuration, if the catalog has none."""
         home, config = self._home, self._home.config
-        if home.me or not config.site or not home.catalog.cluster or home.catalog.format < SITES_LEVEL:
+        if home.me or not config.site or not home.catalog.cluster:
             return
         if config.sites_file:
             listed = json.decode(Path(config.sites_file).read_bytes(), type=list[Site])

@@ -34,7 +34,7 @@ class Outlet(Shared):
         library(keep_gil=True).outlet_open(self.address)
 
     def greet(self, hello: Hello) -> None:
-        both = {PLAIN, hello.unpacks, *hello.encodings} & {*self._context.encodings}
+        both = {PLAIN, *hello.encodings} & {*self._context.encodings}
         self.accepted = sum(1 << number for number, name in enumerate(ENCODINGS) if name in both)
         self.names_encodings = bool(hello.encodings)
         self.other_end = self._context.outbound.other_end(hello.rack)

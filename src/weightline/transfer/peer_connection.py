@@ -36,8 +36,7 @@ class PeerConnection:
         try:
             if self.stream.peer.credential in context.revoked:
                 raise PermissionError("its credential is revoked")
-            unpacks = context.codec.name if context.codec else None
-            self.stream.send([frame_of(Hello(context.config.rack, unpacks, context.encodings))])
+            self.stream.send([frame_of(Hello(context.config.rack, context.encodings))])
         except OSError:
             self.close()
             raise

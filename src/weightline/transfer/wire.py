@@ -20,8 +20,6 @@ MAX_MESSAGE_BYTES = 64 * 1024
 
 class Hello(Data, tag="hello"):
     rack: str
-    unpacks: str | None = None
-    """The codec that the receiver can unpack, for a sender of 0.6.0."""
     encodings: tuple[str, ...] = ()
     """The encodings that it decodes. If it gives any, each chunk's frame names its own."""
 

@@ -1,4 +1,4 @@
-"""A transfer service of any release from 0.6.0, as a process that fetches and serves one version."""
+"""A transfer service of this release or the last, as a process that fetches and serves one version."""
 
 import asyncio
 import sys

@@ -100,9 +100,7 @@ async def test_no_byte_of_a_wrong_chunk_is_passed_on(
         """It does not ask for the chunk list, which a stripe may have from another."""
         streams, sizes = border.visitor.transfers.context.streams, []
         with closing(streams.connect(border.peer, 45, version="floats:1")) as stream:
-            stream.send(
-                [frame_of(Hello("r", None, ENCODINGS)), frame_of(ChunkRequest(digest, 0, 3, True, True))]
-            )
+            stream.send([frame_of(Hello("r", ENCODINGS)), frame_of(ChunkRequest(digest, 0, 3, True, True))])
             while len(sizes) < 3:
                 if (frame := stream.receive_one(65536)).kind != Kind.MESSAGE:
                     sizes.append(len(frame.body))

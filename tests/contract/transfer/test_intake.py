@@ -112,13 +112,10 @@ def test_a_chunk_of_any_size_is_checked_as_the_blake3_package_would(instructions
         assert ends.target.read_bytes() == right
 
 
-@pytest.mark.parametrize(
-    "hello", [Hello("r", None, ENCODINGS), Hello("r", FloatCodec.name)], ids=["named", "0.6.0"]
-)
-def test_a_run_may_mix_packed_and_plain_chunks(ends_of, flows, hello) -> None:
+def test_a_run_may_mix_packed_and_plain_chunks(ends_of, flows) -> None:
     data = weights("bf16", CHUNK, 1) + Random(1).randbytes(CHUNK) + weights("f32", CHUNK, 2) + b"tail"
-    (ends := ends_of(data)).send(flows[0], hello, starved_s=0.5)
-    assert flows[0].buffer[0] == (Kind.ENCODED if hello.encodings else Kind.PIECE)
+    (ends := ends_of(data)).send(flows[0], Hello("r", ENCODINGS), starved_s=0.5)
+    assert flows[0].buffer[0] == Kind.ENCODED
     job, sent = ends.store(flows[1]), ends.context.outbound
     assert (job.stored, ends.starved_s, sent.plain_bytes) == (4, 0.5, len(data))
     assert sent.wire_bytes == job.wire_bytes == pytest.approx((0.68 + 1 + 0.84) * CHUNK, rel=0.03)
@@ -128,7 +125,7 @@ def test_a_run_may_mix_packed_and_plain_chunks(ends_of, flows, hello) -> None:
 def test_a_chunk_that_would_shrink_by_under_two_percent_is_sent_plain(ends_of, flows) -> None:
     data = weights("bf16", 8 * CHUNK, 1) + Random(3).randbytes(248 * CHUNK)
     assert 0.98 * len(data) < FloatCodec().pack(data, memoryview(bytearray(len(data)))) < len(data)
-    (ends := ends_of(data, len(data))).send(flows[0], Hello("r", None, ENCODINGS))
+    (ends := ends_of(data, len(data))).send(flows[0], Hello("r", ENCODINGS))
     assert ends.context.outbound.wire_bytes == len(data)
 
 

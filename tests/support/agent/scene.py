@@ -8,6 +8,7 @@ from tests.support.agent.fake_agent import Chore, FakeAgent
 from weightline.policy.agent import events
 from weightline.records.custody import CustodyOrders
 from weightline.records.guidance import Guidance, Wants
+from weightline.records.levels import LEVEL
 from weightline.records.loads import MAIN, Goal, Wanted
 from weightline.records.machines import Inventory, Machine, MachineSpec
 from weightline.records.manifests import Manifest
@@ -17,7 +18,7 @@ from weightline.records.reports import Holding, Phase, Report
 from weightline.records.starts import Start, StartSpec, State
 
 MB = 1_000_000
-SPEC = MachineSpec("r0", 8, 0, 0, "", {})
+SPEC = MachineSpec("r0", 8, 0, 0, "", {}, level=LEVEL)
 
 
 class Scene:

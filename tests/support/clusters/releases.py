@@ -15,7 +15,13 @@ from tests.support.clusters.real import RealCluster, real_cluster
 from tests.support.paths import REPOSITORY
 from weightline.etcd import codec
 
-RELEASES = {"0.3.0": "2a279bf", "0.5.0": "0c1bacd", "0.6.0": "4b9c9a41", "0.7.0": "cb65bce4"}
+RELEASES = {
+    "0.3.0": "2a279bf",
+    "0.5.0": "0c1bacd",
+    "0.6.0": "4b9c9a41",
+    "0.7.0": "cb65bce4",
+    "0.8.0": "86706088",
+}
 MACHINES = ("gpu1", "gpu2")
 FILES = {"a.bin": 9_000_000, "shards/b.bin": 200_000, "notes.txt": 100, "empty": 0, ".hidden/key": 40}
 SETTLED = ["running", "running", "stopped", "stopped"]

@@ -274,7 +274,7 @@ SAFEGUARDS = {
     ),
     "container-link": Sabotage(
         "kubernetes/csi/driver.py",
-        {"self._turnstile and self._turnstile / name_of(call.target)": "None"},
+        {"self._turnstile / name_of(call.target)": 'Path(f"{call.target}.copy")'},
         ["rot_unwatched"],
         {"unchecked_container"},
         suite="tests.support.faults.pods",

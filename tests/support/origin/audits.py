@@ -8,6 +8,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.origin.stand_in import noise, save, write_folder
 from weightline.controller.departures import Departures
@@ -19,6 +20,7 @@ from weightline.policy.scheduler import machines, versions
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.protocol.messages import Answer
 from weightline.records.commands import SetDuty
+from weightline.records.custody import Custodian, Custody
 from weightline.records.machines import Duty, Inventory, Machine, MachineSpec
 from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Presence, Report
@@ -90,6 +92,10 @@ class Fleet(Controllers):
         self.cache.write(Machine(name, MachineSpec("r0", 8, 0, 0, "", {}), 1, "process", duty=duty))
         self.cache.write(Inventory(name, 1, 1, held, ""))
         self.reports[name], self.conditions[name] = Report(name, 1, 1, 0, 0, remains=remains), condition
+        for version in held:
+            known = self.cache.state.custody.get(version) or Custody(version, 1, ())
+            others = (each for each in known.custodians if each.machine != name)
+            self.cache.write(replace(known, custodians=(*others, Custodian(name, sound=True))))
 
     def _presence(self, name: str) -> Presence:
         return Presence.SILENT if self.conditions[name] == "silent" else Presence.HEARD

@@ -14,7 +14,6 @@ from tests.support.kubernetes.installed_chart import CHART, Installation, contai
 from tests.support.kubernetes.kubelet import BUILT_ARCHIVE, CHART_IMAGE, NODE, image_of
 from tests.support.kubernetes.pod_steps import (
     await_eviction,
-    await_shown,
     crash,
     kill,
     rot,
@@ -45,14 +44,14 @@ def change_chart(site: Installation, *words: object) -> None:
 
 
 @contextmanager
-def installed(version: str, folder: Path) -> Iterator[Installation]:
-    release = build(version, folder)
+def installed(folder: Path, **more: object) -> Iterator[Installation]:
+    release = build("0.8.0", folder)
     with empty_cluster(1, release=release) as site:
         site.node.add_image(image_of(site.node.box, OLD_IMAGE, release))
         site.cluster.start("controller", "c0")
         site.cluster.await_voters()
         values = {"controllers": [site.cluster.host("c0")], "allowedVersions": {"default": ["*"]}}
-        site.install(folder / "deploy/helm/weightline", image=OLD_IMAGE, **values)
+        site.install(folder / "deploy/helm/weightline", image=OLD_IMAGE, **values, **more)
         site.cluster.await_ready(NODE)
         yield site
 
@@ -69,7 +68,7 @@ def delete_every_pod(site: Installation) -> None:
 
 
 def test_a_plain_rollback_to_the_last_release_leaves_pods_able_to_restart_and_to_end(tmp_path: Path) -> None:
-    with installed("0.7.0", tmp_path) as site:
+    with installed(tmp_path) as site:
         hashes = {"older": run_pod(site, "older")}
         running = site.node.processes("older")
         change_chart(site, *UPGRADE)
@@ -81,27 +80,20 @@ def test_a_plain_rollback_to_the_last_release_leaves_pods_able_to_restart_and_to
         delete_every_pod(site)
 
 
-def test_running_pods_are_guarded_after_an_upgrade_and_can_be_handed_back(tmp_path: Path) -> None:
-    with installed("0.6.0", tmp_path) as site:
-        hashes = {name: run_pod(site, name) for name in ("steady", "rotten", "missed", "barred")}
+def test_pods_that_ran_with_plain_mounts_are_guarded_after_an_upgrade(tmp_path: Path) -> None:
+    with installed(tmp_path, node={"plainMounts": True}) as site:
+        hashes = {name: run_pod(site, name) for name in ("steady", "rotten", "missed")}
         (container,) = container_pod("partial", "ok/steady:1")["containers"]
         container["volumeMounts"][0]["subPath"] = "shards"
         site.create("partial", "ok/steady:1", containers=[container])
         site.checked("partial")
         running, pins = site.node.processes("steady"), site.pins("ok/steady:1")
 
-        # The old driver is killed while it holds a container back.
-        (agent,), (driver,) = site.node.processes("node-agent"), site.node.processes("csi")
-        agent.suspend()
-        crash(site, "barred")
-        await_shown(site, "barred", "agent of this node is away")
-        driver.suspend()
         rot(site, "missed")
-        change_chart(site, *UPGRADE)
+        change_chart(site, *UPGRADE, "--set=node.plainMounts=false")
 
         assert (site.node.processes("steady"), site.pins("ok/steady:1")) == (running, pins)
         assert seen_by(site, "steady") == hashes["steady"]
-        eventually(lambda: site.node.processes("barred"))
         await_eviction(site, "missed")
         kill(site, "partial")
         rot(site, "rotten")
@@ -111,10 +103,7 @@ def test_running_pods_are_guarded_after_an_upgrade_and_can_be_handed_back(tmp_pa
         )
         hashes["newer"] = run_pod(site, "newer")
 
-        change_chart(site, *UPGRADE, "--set=node.plainMounts=true")
-        change_chart(site, "rollback", "weightline", 1)
         assert site.node.processes("steady") == running
         for name in ("steady", "newer"):
             restart_and_check(site, name, hashes[name])
-        assert "fuse.weightline" not in site.node.box.run("cat", "/proc/self/mountinfo")
         delete_every_pod(site)

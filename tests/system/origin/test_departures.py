@@ -14,6 +14,7 @@ from weightline.controller.sessions.other_versions import OtherVersions
 from weightline.origin.layout import purged_key
 from weightline.policy.scheduler import machines
 from weightline.protocol.messages import GivingUp, HoldersReading, Needed, Vouched
+from weightline.records.catalog import Deletion
 from weightline.records.commands import ForgetMachines, SetDuty
 from weightline.records.custody import Custodian, Custody
 from weightline.records.machines import Duty, Enrolment, Inventory
@@ -86,7 +87,7 @@ async def test_of_a_purged_or_unknown_version_only_the_files_that_others_have_ar
         await fleet.holders.answer("m0", GivingUp(1, version, hashes), sent.append)
         return sent
 
-    expected = [Needed(1, fleet.cache.version("m:1").manifest.files), Vouched(1, None)]
+    expected = [Needed(1, fleet.cache.version("m:1").manifest.files, proved_by="any_site"), Vouched(1, None)]
     assert await answers("old:1") == await answers("foreign:1") == expected
     fleet.catalog.recovering = True
     assert await answers("later:1") == [Vouched(1, None)]
@@ -312,10 +313,9 @@ async def test_a_machine_vouches_for_nobody_once_its_last_check_has_begun(fleet)
 
 
 @pytest.mark.parametrize("custody", ["none", "unanswered", "restored", "sound"])
-async def test_an_upgraded_holder_is_relied_on_only_in_custody(fleet, custody):
+async def test_a_holder_is_relied_on_only_in_custody(fleet, custody):
     fleet.add("m1", "m:1")
-    machine = fleet.cache.state.machines["m1"]
-    fleet.cache.write(replace(machine, spec=replace(machine.spec, level=3)))
+    fleet.cache.write(Deletion(Custody, "m:1"))
     if custody != "none":
         custodian = Custodian("m1", sound=custody != "unanswered")
         fleet.cache.write(Custody("m:1", 1 - (custody == "restored"), (custodian,)))

@@ -15,6 +15,7 @@ from weightline.etcd.supervisor.upkeep import Limits
 from weightline.policy.scheduler.scheduler import Step
 from weightline.records.catalog import Fence
 from weightline.records.commands import CreateStarts, StopStarts
+from weightline.records.levels import LEVEL
 from weightline.records.limits import MAX_REPLICAS
 from weightline.records.reasons import Code
 from weightline.records.starts import StartSpec
@@ -69,7 +70,7 @@ def test_a_standby_waits_that_long_unless_the_leader_has_gone(busy_s, hangs_up, 
     mesh, channel = Mesh("c1", Mock(), Mock(), clock, Mock(barred=()), catalog), Mock()
     channel.peer.name = "c0"
     mesh.accept(channel)
-    channel.on_message(PeerHeartbeat(1, ("c1",), Mock(), True, busy_s=busy_s))
+    channel.on_message(PeerHeartbeat(1, ("c1",), Mock(level=LEVEL), True, busy_s=busy_s))
     if hangs_up:
         channel.on_close()
     config = Mock(link_bytes_per_s=None, origin_bytes_per_s=None, wan_bytes_per_s=None)

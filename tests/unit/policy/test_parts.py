@@ -2,8 +2,6 @@
 
 from collections import Counter
 
-from msgspec.structs import replace
-
 from tests.support.agent.fake_agent import manifest_of
 from tests.support.policy.custody import MB, Cluster
 from weightline.records import commands
@@ -100,30 +98,14 @@ def test_a_whole_copy_takes_a_rank_and_feeds_the_others():
     assert [member.machine for member in members if not member.fetched] == [holder]
 
 
-def test_warming_keeps_each_part_on_machines_of_its_own_and_none_on_an_old_agent():
+def test_warming_keeps_each_part_on_machines_of_its_own():
     cluster = fleet(9)
-    for name in ("m0", "m4", "m8"):
-        cluster.nodes[name].spec = replace(cluster.nodes[name].spec, level=2)
-        cluster.restart(name)
-    cluster.run(1)
     assert cluster.submit(commands.WarmVersion("big:1", 2, keep=True)).refusal is None
     cluster.run(10)
     assert held(cluster) == dict.fromkeys(NAMES, 2)
-    assert [name for name, node in cluster.nodes.items() if not node.held] == ["m0", "m4", "m8"]
+    assert sorted(len(node.held) for node in cluster.nodes.values()) == [0] * 3 + [1] * 6
     assert Counter(lease.version for lease in cluster.state.leases.values()) == held(cluster)
     assert cluster.state.count_copies("big:1") == 2
-
-
-def test_one_machine_gathers_the_parts_of_a_version_that_an_old_agent_waits_for():
-    cluster = fleet(4)
-    cluster.nodes["m3"].spec = replace(cluster.nodes["m3"].spec, level=2)
-    cluster.restart("m3")
-    cluster.run(1)
-    run_once(cluster)
-    cluster.nodes["m3"].is_hung = True  # Its fetch has no source.
-    ask(cluster, machines=1, machine="m3")
-    cluster.run(3)
-    assert cluster.holders("big:1") in (["m0"], ["m1"], ["m2"])
 
 
 def test_other_ranks_copies_do_not_let_the_last_of_a_part_go():

@@ -1,7 +1,6 @@
 """Who gets a delta and who whole chunks, with the real leader and agents on fake disks."""
 
 import pytest
-from msgspec.structs import replace
 
 from tests.support.agent.fake_agent import FakeAgent, manifest_of
 from tests.support.policy.custody import MB
@@ -163,15 +162,6 @@ def test_a_delta_that_comes_late_still_takes_over():
         (agent.disk_chores() or [each for each in agent.fetch_chores() if job in each.args])[0]()
     cluster.run(1)
     assert cluster.latest(start).state is State.RUNNING and {*agent.rebuilt} == weights_of(1)
-
-
-def test_an_agent_of_the_last_release_hears_nothing_of_deltas():
-    cluster = with_base_on("m0", "m1")
-    cluster.nodes["m0"].spec = replace(cluster.nodes["m0"].spec, level=2)
-    cluster.restart("m0")
-    cluster.run(1)
-    run_on(cluster, "hot:1", "m0", "m1")
-    assert cluster.downloaded("m0") >= weights_of(1) and not cluster.deltas_on("m0")
 
 
 def test_a_purge_takes_the_delta_off_the_disks():

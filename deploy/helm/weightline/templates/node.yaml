@@ -116,16 +116,12 @@ spec:
             - --node=$(NODE)
             - --agent=/run/weightline/agent.sock
             - {{ printf "--kubelet-dir=%s" $node.kubeletDir | quote }}
-            {{- if $node.plainMounts }}
-            - --no-check-containers
-            {{- end }}
           env:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
           # So that `kubectl describe` says why it cannot start, as on a node without FUSE.
           terminationMessagePolicy: FallbackToLogsOnError
           resources:
             requests: {cpu: 20m, memory: 128Mi}
-          {{- if not $node.plainMounts }}
           # The runtime waits for the driver to create a container, so one that hangs must be ended.
           livenessProbe:
             exec: {command: [test, -L, {{ printf "%s/turnstile/ffffffffffffffff" $own | quote }}]}
@@ -133,7 +129,6 @@ spec:
             failureThreshold: 6
             # It would not answer SIGTERM either.
             terminationGracePeriodSeconds: 1
-          {{- end }}
           securityContext:
             runAsUser: 0
             # Kubernetes lets only a privileged container make mounts that the node can see.

@@ -487,22 +487,6 @@ def _mark_exit(launch_spec: LaunchSpec, status: int) -> bool:
     return True
 
 
-def _exposure_for_old_agent(launch_spec: LaunchSpec) -> "dict[str, object] | None":
-    """An agent of release 0.6.0 starts this release's keepers between an install and its restart."""
-    if not launch_spec.confinement:
-        return None
-    import json
-
-    store, hidden, binds, scratch_bytes = launch_spec.confinement
-    params = json.loads(launch_spec.adoption)["start"]["spec"].get("params", {})
-    given = [value for name, value in launch_spec.environment.items() if name not in ("HOME", "PATH")]
-    named = [*launch_spec.command, *given]
-    for value in sorted(filter(None, params.values()), key=len, reverse=True):
-        named = [text.replace(value, "{param}") if "/" in value or ".." in value else text for text in named]
-    fields = {"store": store, "own": hidden, "secrets": [], "binds": binds, "scratch_bytes": scratch_bytes}
-    return fields | {"named": named, "expose": [], "has_daemon": launch_spec.needs_clean_up}
-
-
 def main() -> None:
     record = int(sys.argv[1])
     os.set_inheritable(record, False)
@@ -520,7 +504,6 @@ def main() -> None:
             _tell(record, stopped=True, status=0)
         case LaunchSpec() as launch_spec:
             signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM, signal.SIGUSR1])
-            launch_spec.exposure = launch_spec.exposure or _exposure_for_old_agent(launch_spec)
             status = _run_server(launch_spec, record)
             # An exit that was asked for is no failure of the server, so it leaves no marker.
             notes = read_record(record)[1]

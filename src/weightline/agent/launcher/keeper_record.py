@@ -105,8 +105,6 @@ class LaunchSpec(SimpleNamespace):
     stdin: bytes
     exposure: "dict[str, Any] | None" = None
     """The fields of its `Exposure`, unless it is not confined."""
-    confinement: "tuple[str, list[str], list[Bind], int] | None" = None
-    """What an agent of release 0.6.0 gives instead: the store, hidden paths, binds and scratch limit."""
     holds_direct_reads: bool = False
     """For as long as the notes say `must_hold`."""
     main_copy: Mount | None = None

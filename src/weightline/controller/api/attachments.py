@@ -73,7 +73,6 @@ async def _write(api: Api, command: Attach | Detach, key: str | None) -> Attachm
     check_attachment(command.alias)
     if isinstance(command, Attach):
         check_could_exist(command.version)
-    await api.require_upgrade("attachments")
     if command.target.is_start and command.target.name not in api.state.starts:
         await known_starts(api, [command.target.name])
     await api.core.submit(command, key)

@@ -67,10 +67,7 @@ async def get_shared_settings(api: Api) -> views.SharedSettings:
 async def back_up_catalog(api: Api, request: web.Request) -> web.StreamResponse:
     """Download the whole catalog at one revision. It ends with a checksum, which a restore checks."""
     await api.catch_up()
-    is_own_client = request.headers.get("User-Agent", "").startswith("weightline (")
-    blocks = await operations.back_up(
-        api.core.catalog, is_own_client and not request.headers.get(views.ANY_FORMAT_HEADER)
-    )
+    blocks = await operations.back_up(api.core.catalog)
     response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
     await response.prepare(request)
     try:

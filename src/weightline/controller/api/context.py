@@ -29,7 +29,6 @@ from weightline.policy.state import Transition, machines_in
 from weightline.records.anywhere import RemoteStart
 from weightline.records.catalog import STILL_RECOVERING, Record
 from weightline.records.deployments import Deployment
-from weightline.records.levels import SITES_LEVEL, require_format
 from weightline.records.machines import Inventory, Machine
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
@@ -114,12 +113,6 @@ class Api:
             )
         while not doubts.replicas.isdisjoint(replicas) and self.core.monotonic() < until:
             await asyncio.sleep(TICK_S)
-
-    async def require_upgrade(self, feature: str) -> None:
-        """Refuses a feature of this release, which an older leader would not understand."""
-        if self.core.catalog.format < SITES_LEVEL:
-            await self.catch_up()
-            require_format(self.core.catalog.format, SITES_LEVEL, feature)
 
     async def tally(self) -> FleetTally:
         tally = self._tally

@@ -13,7 +13,6 @@ from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.records.commands import Asker, ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
-from weightline.records.levels import LEVEL, require_format
 from weightline.records.names import check_deployment
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import (
@@ -84,10 +83,9 @@ async def set_deployment(
 
     With an If-Match header, the answer is 412 unless it holds the deployment's present `etag`.
     """
-    await _check_name(api, name)
+    check_deployment(name)
     limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s, body.min_ready_s or None)
     limits.check()
-    await _check_upgraded(api, body)
     command = SetDeployment(name, spec_of(body), body.replicas, limits, if_match, body.canary, body.reload)
     return await _write(api, viewer, command, body.key, key)
 
@@ -107,8 +105,7 @@ async def change_deployment(
     With an If-Match header, the answer is 412 unless it holds the deployment's present `etag`.
     """
     if query.create:
-        await _check_name(api, name)
-    await _check_upgraded(api, body)
+        check_deployment(name)
     fields = asdict(body)
     del fields["key"]
     if isinstance(body.params, dict):
@@ -124,7 +121,6 @@ async def roll_back(
     api: Api, name: str, key: str | None, if_match: IfMatch, viewer: Viewer = WHOLE_FLEET
 ) -> DeploymentView:
     """Roll to the latest earlier release that served. It honours If-Match."""
-    await api.require_upgrade("`rollback`")
     command = ChangeDeployment(name, DeploymentChanges(), if_match=if_match, move="rollback")
     return await _write(api, viewer, command, None, key)
 
@@ -134,7 +130,6 @@ async def promote(
     api: Api, name: str, key: str | None, if_match: IfMatch, viewer: Viewer = WHOLE_FLEET
 ) -> DeploymentView:
     """Move the other replicas to the canary's release. It honours If-Match."""
-    await api.require_upgrade("`promote`")
     command = ChangeDeployment(name, DeploymentChanges(), if_match=if_match, move="promote")
     return await _write(api, viewer, command, None, key)
 
@@ -144,18 +139,6 @@ async def delete_deployment(api: Api, name: str, key: str | None, if_match: IfMa
     """Remove a deployment, and return the replicas that this stops. It honours If-Match."""
     outcome = await api.core.submit(DeleteDeployment(name, if_match), key)
     return Page(await api.pacer.collect(map(api.render.start, outcome.starts)))
-
-
-async def _check_upgraded(api: Api, body: DeploymentBody | DeploymentPatch) -> None:
-    """A leader of 0.6.0 would drop these settings, and roll every replica at once."""
-    if body.canary or body.min_ready_s:
-        await api.require_upgrade("`canary` and `min_ready_s`")
-    if (body.machines or 1) > 1 or body.same:
-        await api.require_upgrade("`machines` and `same`")
-    if body.reload:
-        await api.require_upgrade("`reload`")
-    if body.priority or body.preemptible:
-        await api.require_upgrade("`priority` and `preemptible`")
 
 
 async def _write(
@@ -169,7 +152,6 @@ async def _write(
     if viewer.team:
         others = tuple(sorted(team for team in viewer.teams if team not in api.state.teams))
         command = replace(command, asker=Asker(viewer.team, others))
-        _refuse_for_older_leader(api, viewer, command)
     key = in_body or in_header
     second = None if in_header == key else in_header
     written = (await api.core.submit(command, key, unless_used=second)).deployment
@@ -182,17 +164,3 @@ async def _write(
         message = f"the deployment {command.name} was written, and has been deleted since"
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)
     return replace(api.render.deployment(written), settled=False)
-
-
-def _refuse_for_older_leader(api: Api, viewer: Viewer, command: SetDeployment | ChangeDeployment) -> None:
-    """A leader of 0.7.0 does not know who asks, so it gets no write that may reach another team's version."""
-    if isinstance(command, ChangeDeployment) and (known := api.state.deployments.get(command.name)):
-        spec = known.previous_release if command.move == "rollback" else known.spec
-        if spec and not command.changes.version and not all(map(viewer.may_use, spec.versions)):
-            require_format(api.core.catalog.format, LEVEL, "a deployment with another team's version")
-
-
-async def _check_name(api: Api, name: str) -> None:
-    check_deployment(name)
-    if "/" in name:
-        await api.require_upgrade("a `/` in a deployment's name")

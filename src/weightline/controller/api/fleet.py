@@ -75,7 +75,6 @@ async def drain(api: Api, body: views.DrainBody, key: str | None) -> Page[Machin
     if body.within_s is None:
         return await _change(api, SetDuty(body.machines, Duty.DRAINING), key)
     deadline = Deadline(new_id(), api.core.now() + body.within_s, body.within_s)
-    await api.require_upgrade("a drain with a deadline")
     return await _change(api, DrainBy(body.machines, deadline), key)
 
 

@@ -21,7 +21,6 @@ from weightline.records.commands import (
     ForgetMachines,
     SteerPods,
 )
-from weightline.records.levels import LEVEL
 from weightline.records.limits import MAX_GPUS
 from weightline.records.machines import Duty
 from weightline.records.names import check_name, copy_name, version_of
@@ -71,7 +70,7 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
         awaiting_repair={uid: report.machine for report in reports for uid in report.awaiting_repair},
         with_gpus=tuple(uid for uid, s in starts.items() if s.spec.charged_gpus and not is_steered(s)),
         wrong_bytes={report.machine: report.wrong_bytes for report in reports if report.wrong_bytes},
-        needs=state.pod_needs if api.core.catalog.format >= LEVEL else None,
+        needs=state.pod_needs,
         cordoned=tuple(name for name in nodes if state.machines[name].duty is not Duty.ACTIVE),
         awaited_at={
             name: split_address(state.machines[name].spec.peer_address)[0]

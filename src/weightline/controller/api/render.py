@@ -16,7 +16,6 @@ from weightline.records import views
 from weightline.records.attachments import Target
 from weightline.records.deployments import UNKNOWN_AT_MOST_S, DeletedDeployments, Deployment, Release
 from weightline.records.leases import Purpose
-from weightline.records.levels import LEVEL, SITES_LEVEL
 from weightline.records.machines import Duty, Machine, copy_folder
 from weightline.records.names import part_of, version_of
 from weightline.records.parts import part_names
@@ -265,10 +264,9 @@ class Renderer:
                 pinned_by = tuple(sorted(pins.get(version, ())))
                 custody = self._state.custody.get(version)
                 kept, in_custody = version in leased, version in self._state.custody_on.get(machine, ())
-                is_free = record.spec.level >= SITES_LEVEL and not (kept or in_custody or version in needed)
+                is_free = not (kept or in_custody or version in needed)
                 in_memory = version in inventory.in_memory
-                # An agent of 0.7.0 does not say whether its disk could make a copy in memory again.
-                synced = inventory.outlasts_reboot(version) or (in_memory and record.spec.level < LEVEL)
+                synced = inventory.outlasts_reboot(version)
                 evictable = is_free and custody is not None and custody.marks_others
                 yield views.CopyView(
                     version_of(version),

@@ -70,7 +70,6 @@ async def delete_retention(api: Api, name: str, key: str | None) -> RetentionVie
 async def _check(api: Api, name: str) -> None:
     check_model(name)
     await api.catch_up()
-    await api.require_upgrade("`retain`")
     api.core.recovery.refuse_in_drill("purge versions")
     api.core.names.refuse_in_guest("purge versions")
 

@@ -40,16 +40,13 @@ LOOK_S = 1.0
 async def terms_of(api: Api, body: VersionBody) -> Terms:
     """In one form, so that the same request in another order has the same terms."""
     check_parts([file.path for file in body.files], body.machines, body.parts)
-    terms = Terms(
+    return Terms(
         machines=body.machines,
         parts=in_order(body.parts),
         only_in=tuple(sorted({*body.only_in})),
         guests=tuple(sorted({*body.allow_guest})),
         in_memory=body.in_memory,
     )
-    if terms != Terms():
-        await api.require_upgrade("a version's parts, regions, guests and `in_memory`")
-    return terms
 
 
 def check_stated_terms(api: Api, stated: str) -> None:
@@ -145,7 +142,6 @@ async def _base_of(api: Api, body: VersionBody) -> Manifest | None:
         return None
     if body.base is None:
         raise WeightlineError(Code.BAD_REQUEST, "`patches` need a `base`")
-    await api.require_upgrade("deltas")
     check_files(body.base, [(patch.path, patch.bytes, patch.sha256) for patch in body.patches])
     await api.core.names.make_known([body.base])
     if (base := api.version(body.base)).purged:

@@ -79,7 +79,6 @@ async def remove_site(api: Api, name: str, key: str | None) -> SiteView:
 
 async def _prepare(api: Api, action: str) -> None:
     api.core.recovery.refuse_in_drill(action)
-    await api.require_upgrade("sites")
     await api.catch_up()
     await api.core.sites.take_name()
 

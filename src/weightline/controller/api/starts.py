@@ -63,10 +63,6 @@ async def create_starts(
     with the same key.
     """
     check_could_exist(body.version)
-    if (body.machines or 1) > 1 or body.same:
-        await api.require_upgrade("`machines` and `same`")
-    if body.priority or body.preemptible:
-        await api.require_upgrade("`priority` and `preemptible`")
     its_key = body.key or key or own_key(secrets.token_hex(16), viewer.team)
     command = CreateStarts(its_key, spec_of(body, viewer.team), body.replicas)
     if body.anywhere and (body.regions or await api.anywhere.is_site()):

@@ -34,7 +34,6 @@ async def list_teams(api: Api, query: PageQuery, viewer: Viewer = WHOLE_FLEET) -
 async def set_team(api: Api, name: str, body: TeamBody, key: str | None) -> TeamView:
     """Make a team, or change its quota. It owns the versions and deployments named `NAME/...`."""
     check_name("team", name)
-    await api.require_upgrade("teams")
     await api.core.survey.catch_up(Subjects(teams=(name,)))
     await api.core.submit(SetTeam(name, body.gpus, api.core.catalog.cluster), key)
     team = api.state.teams[name]

@@ -14,7 +14,6 @@ from weightline.controller.pass_holders import give_pass
 from weightline.policy.sites.quorum import seat_of
 from weightline.records.commands import MakeToken, RevokeToken
 from weightline.records.joining import DAY_S
-from weightline.records.levels import LEVEL, require_format
 from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import (
@@ -52,7 +51,6 @@ async def make_token(api: Api, body: TokenBody, key: str | None) -> TokenView:
         raise WeightlineError(
             Code.BAD_REQUEST, "the gate controller steers all teams' Pods; leave out the team"
         )
-    await api.require_upgrade("named tokens")
     secret = "" if body.sha256 else new_secret()
     await api.catch_up()
     # A revocation that this site had missed would end the new token.
@@ -69,7 +67,6 @@ async def make_token(api: Api, body: TokenBody, key: str | None) -> TokenView:
 async def revoke_token(api: Api, name: str, key: str | None) -> TokenView:
     """Revoke a token for good. The sites under `unheard` accept it until they can be reached again."""
     check_name("token", name)
-    await api.require_upgrade("named tokens")
     revoked, unheard = await _revoke(api, name, key)
     if not revoked:
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, "the catalog was restored during this call; retry")
@@ -80,7 +77,6 @@ async def revoke_token(api: Api, name: str, key: str | None) -> TokenView:
 async def revoke_all_tokens(api: Api, key: str | None) -> RevokedTokens:
     """Revoke every named token at once, and void this site's invitations. It is for after a theft."""
     await api.catch_up()
-    require_format(api.core.catalog.format, LEVEL, "revoking every token")
     await api.core.names.hear_all()
     revoked, unheard = await _revoke(api, EVERY_TOKEN, key)
     return RevokedTokens(tuple(sorted({token.principal for token in revoked} - {EVERY_TOKEN})), unheard)

@@ -32,7 +32,7 @@ class NamesWanted(Data):
     after: str
     limit: int
     asked: frozenset[str]
-    """Always empty. A site of 0.7.0 requires it, and leaves out what was saved under these names."""
+    """Always empty. A site of 0.8.0 requires it."""
     hidden: frozenset[str] = frozenset()
     """The teams whose versions are left out."""
     team: str = ""

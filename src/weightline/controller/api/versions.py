@@ -80,7 +80,6 @@ async def warm_version(api: Api, version: str, body: views.WarmBody, key: str | 
     """
     if labels := dict(sorted((body.labels or {}).items())):
         StartSpec(version, labels=labels).check()
-        await api.require_upgrade("warming by label")
     await api.core.submit(WarmVersion(version, body.copies, body.keep, labels=labels), key)
     if body.keep:
         await api.core.recovery.try_to_secure()

@@ -54,7 +54,7 @@ from weightline.records.crossings import Passage
 from weightline.records.custody import CustodyOrders
 from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
-from weightline.records.levels import SITES_LEVEL, too_old
+from weightline.records.levels import LEAST_LEVEL, too_old
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.orders import Orders
 from weightline.records.parts import copy_names
@@ -158,7 +158,6 @@ class AgentSessions:
         """The controllers' addresses, the barred ones and their URLs, as agents were last told."""
         self.revocations = Revocations()
         self._largest = LargestVersion()
-        self._has_custody = False
         self._tasks: set[asyncio.Task[None]] = set()
 
     def __len__(self) -> int:
@@ -263,10 +262,9 @@ class AgentSessions:
         return stands_in_line(start, [version.manifest for version in saved])
 
     def _leases_changed(self, transitions: list[Transition]) -> dict[str, None]:
-        had_custody, self._has_custody = self._has_custody, self._catalog.format >= SITES_LEVEL
-        if self._largest.follow(transitions) or had_custody != self._has_custody:
+        if self._largest.follow(transitions):
             return dict.fromkeys(self._sessions)
-        return leases_changed(self._catalog.state, transitions) if self._has_custody else {}
+        return leases_changed(self._catalog.state, transitions)
 
     def tick(self) -> None:
         awake_s, listening_s = self._clock.awake_s, self._clock.listening_s
@@ -308,12 +306,12 @@ class AgentSessions:
                 session.channel.send_framed(self._echo_for(session, active))
             case Heartbeat():
                 session.unechoed += 1
+            case Hello() if message.spec.level < LEAST_LEVEL:
+                self._reject(session, Reason(Code.BAD_CONFIG, too_old(f"the agent of {session.name}")))
             case Hello():
                 self._hellos_s.append(self._clock.awake_s)
                 self._waiting[session] = message
                 self._greet_waiting()
-            case Report(remains=None):
-                self._reject(session, Reason(Code.BAD_CONFIG, too_old(f"the agent of {session.name}")))
             # The name comes from the certificate, so no agent can speak for another machine.
             case Report(machine=session.name, incarnation=session.incarnation) if active:
                 self._relay.pass_news(message)
@@ -386,7 +384,7 @@ class AgentSessions:
             earlier.channel.close()
         self._announce_revocations()
         self._sessions[session.name] = session
-        if (hello.revoked_digest or 0) != self.revocations.digest:
+        if hello.revoked_digest != self.revocations.digest:
             session.channel.send(self.revocations.whole())
             session.owes_proofs = True
         session.incarnation = machine.incarnation
@@ -434,9 +432,7 @@ class AgentSessions:
     def _welcome(self, session: _Session) -> None:
         addresses, barred, urls = self._directory
         generation = self._catalog.generation
-        session.channel.send(
-            Welcome(generation, session.incarnation, addresses, barred, urls, finds_holders=True)
-        )
+        session.channel.send(Welcome(generation, session.incarnation, addresses, barred, urls))
 
     def _send_orders(self, session: _Session) -> None:
         catalog = self._catalog
@@ -449,11 +445,7 @@ class AgentSessions:
                 session, Reason(Code.NAME_IN_USE, f"a newer agent process is machine {session.name}")
             )
         else:
-            if (
-                session.custody is None
-                and catalog.format >= SITES_LEVEL
-                and machine.spec.level >= SITES_LEVEL
-            ):
+            if session.custody is None:
                 session.custody = custody_for(
                     catalog.state, machine.name, catalog.generation, self._largest.bytes
                 )

@@ -1,7 +1,4 @@
-"""Which of a copy's files any version needs, and finding a holder that vouches for them.
-
-Custody makes vouching needless, except for agents of 0.6.0: as those that evict or leave, and as holders.
-"""
+"""Which of a copy's files any version needs, and finding a holder that vouches for them."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
@@ -31,7 +28,6 @@ from weightline.protocol.messages import (
     Vouched,
 )
 from weightline.records.base import Data
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.names import version_of
 from weightline.records.parts import copy_record
@@ -77,7 +73,7 @@ class Holders:
     async def answer(
         self, machine: str, asked: GivingUp, send: Callable[[Needed | HoldersReading | Vouched], None]
     ) -> None:
-        version, holder = self._catalog.state.holdable(asked.version), None
+        version = self._catalog.state.holdable(asked.version)
         # Just after a restore, a version that the image lacks may be saved all the same.
         if self._catalog.loaded and ((version and not version.purged) or not self._catalog.recovering):
             try:
@@ -94,28 +90,18 @@ class Holders:
                 files = saved.files if saved else await self.needed_among(hashes, version)
             except WeightlineError:
                 return send(Vouched(asked.id, None))
-            provers = self._provers(machine)
-            others = 0 if self._is_upgraded(machine) else len(self._candidates(asked.version, [machine]))
+            provers: Provers = "trusted_site" if is_guest(self._catalog.state.sites) else "any_site"
             send(
                 Needed(
                     asked.id,
                     files,
                     saved if asked.hashes is None else None,
-                    others,
+                    0,
                     provers,
                     bool(saved) and (provers == "trusted_site" or len(self._catalog.state.sites) > 1),
                 )
             )
-            if version and files and others and hashes <= own:
-                holder = await self.find(
-                    version, [machine], machine, lambda read: send(HoldersReading(asked.id, read))
-                )
-        return send(Vouched(asked.id, holder))
-
-    def _provers(self, machine: str) -> Provers:
-        if is_guest(self._catalog.state.sites):
-            return "trusted_site"
-        return "any_site" if self._is_upgraded(machine) and self._catalog.format >= SITES_LEVEL else "agent"
+        return send(Vouched(asked.id, None))
 
     async def only_at_origin(self, name: str) -> Version | None:
         """A version that the catalog lacks may be a lost cluster's, whose backup is yet to be restored."""
@@ -218,8 +204,6 @@ class Holders:
         catalog, state = self._catalog, self._catalog.state
         if not (self.is_heard(holder) and holder in state.holders.get(version, ()) and stays(state, holder)):
             return False
-        if catalog.format < SITES_LEVEL or not self._is_upgraded(holder):
-            return True
         record = state.custody.get(version)
         custodian = record.of(holder) if record and record.generation == catalog.generation else None
         return custodian is not None and custodian.sound
@@ -230,10 +214,6 @@ class Holders:
         custody = report.custody if report else None
         is_sure = custody is not None and not custody.hung and version not in custody.doubted
         return is_sure and self.still_counts(custodian, version)
-
-    def _is_upgraded(self, name: str) -> bool:
-        machine = self._catalog.state.machines.get(name)
-        return machine is not None and machine.spec.level >= SITES_LEVEL
 
     def is_heard(self, machine: str) -> bool:
         return self._telemetry.presence(machine) is Presence.HEARD

@@ -15,7 +15,6 @@ from weightline.policy.telemetry import Telemetry
 from weightline.protocol.messages import CallGateway, Visited
 from weightline.records.base import Data
 from weightline.records.crossings import Outlet, Passage, Visit
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.names import is_delta, version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.reports import Presence
@@ -102,11 +101,7 @@ class Visitors:
         version = state.holdable(callback.version)
         if not (me and version) or permission(state, Visit(sender.name, callback.version)).refusal:
             return False
-        able = [
-            n
-            for n in state.sources(version.name)
-            if self._answers(n) and state.machines[n].spec.level >= SITES_LEVEL
-        ]
+        able = [name for name in state.sources(version.name) if self._answers(name)]
         if able:
             peer = gateway_at(callback.outlet, sender, me, version.manifest.bytes, calling=True)
             await self._questions.ask(self._sites.home.rng.choice(able), CallGateway(peer, version.name))

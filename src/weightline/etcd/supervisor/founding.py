@@ -18,7 +18,6 @@ from weightline.etcd.supervisor.straying import StrayedError, has_strayed
 from weightline.etcd.supervisor.upkeep import make_room
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import CATALOG_FORMAT
-from weightline.records.levels import LEVEL
 from weightline.records.versions import Version
 
 
@@ -61,7 +60,6 @@ async def found(
             2 * holders <= len(header.membership.members) or rejoin.generation_elsewhere > header.generation
         )
         may_lack_facts = restoration.may_lack_facts if restoration else is_behind or not holders
-        may_lack_facts &= header.format >= LEVEL
         changes = reconcile(await _read(etcd, lasting), lasting, lost_keys, time(), may_lack_facts)
         # For a large fleet it takes a second, in which the other replicas must go on hearing this one.
         await _write(etcd, await asyncio.to_thread(list, map(codec.write_of, changes)))

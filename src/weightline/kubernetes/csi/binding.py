@@ -1,7 +1,7 @@
 """Read-only bind mounts of copies, for the paths that the kubelet names.
 
-The copy is mounted beside such a target, which is a link to the turnstile. Without a link, the target is the
-mount itself, and nothing holds its containers back.
+The copy is mounted beside such a target, which is a link to the turnstile. A driver of 0.8.0 that ran with
+`plainMounts` has left targets that are the mount itself.
 """
 
 import ctypes
@@ -34,14 +34,14 @@ def is_bound(target: Path) -> bool:
     return mount_of(target) is not None
 
 
-def bind(folder: str, seen_by: int, target: Path, link: Path | None) -> None:
+def bind(folder: str, seen_by: int, target: Path, link: Path) -> None:
     """Mounts the folder that the process `seen_by` finds at this path.
 
     Here the same path may lead to another disk, since each container keeps the disks that it started with.
     The mount is read-only before it is attached. A later remount would not spread out of our container.
     """
     unbind(target)
-    point = _beside(target) if link else target
+    point = _beside(target)
     point.mkdir()
     with ThreadPoolExecutor(1) as thread:
         tree = thread.submit(_clone_as_seen_by, seen_by, folder).result()
@@ -51,22 +51,16 @@ def bind(folder: str, seen_by: int, target: Path, link: Path | None) -> None:
         _call("move_mount", _MOVE_MOUNT, tree, b"", _AT_FDCWD, bytes(point), _MOVE_MOUNT_F_EMPTY_PATH)
     finally:
         os.close(tree)
-    if link:
-        target.symlink_to(link)
+    target.symlink_to(link)
 
 
-def relink(target: Path, link: Path | None) -> None:
+def relink(target: Path, link: Path) -> None:
     """Makes a mounted target what `bind` would have made it, in one step, and disturbs no container."""
-    point, beside = mount_of(target), _beside(target)
-    if point == target:
-        beside.unlink(missing_ok=True)
-    if point and point != (beside if link else target):
-        if link:
-            beside.symlink_to(link)
+    if mount_of(target) == target:
+        _beside(target).unlink(missing_ok=True)
+        _beside(target).symlink_to(link)
         with ThreadPoolExecutor(1) as thread:
-            thread.submit(_swap_with_mount, target, point).result()
-        if not link:
-            beside.unlink()
+            thread.submit(_swap_with_mount, target).result()
 
 
 def unbind(target: Path) -> None:
@@ -93,14 +87,14 @@ def _unmount(point: Path) -> None:
         check("umount", libc.umount2(bytes(point), _MNT_DETACH | _UMOUNT_NOFOLLOW))
 
 
-def _swap_with_mount(target: Path, point: Path) -> None:
+def _swap_with_mount(target: Path) -> None:
     """A mount point can be renamed from a namespace where it is none, and its mounts elsewhere move with it.
 
     Leaves this thread in such a namespace.
     """
     check("unshare", libc.unshare(_CLONE_FS | _CLONE_NEWNS))
     check("mount", libc.mount(None, b"/", None, _MS_REC | _MS_PRIVATE, None))
-    _unmount(point)
+    _unmount(target)
     if not exchange(str(target), str(_beside(target))):
         raise OSError(errno.EOPNOTSUPP, "its file system cannot swap two names")
 

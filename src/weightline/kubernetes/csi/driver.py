@@ -52,6 +52,10 @@ LOOK_AT_POD_EVERY_S = 3.0
 SWEEP_EVERY_S = 5.0
 
 
+def turnstile_folder(kubelet_dir: Path) -> Path:
+    return kubelet_dir / "plugins" / DRIVER / "turnstile"
+
+
 class Driver:
     """Answers the kubelet's calls for volumes, and the runtime when it follows their links.
 
@@ -66,9 +70,8 @@ class Driver:
         progress: Progress,
         tasks: asyncio.TaskGroup,
         kubelet_dir: Path = KUBELET_DIR,
-        turnstile: Path | None = None,
     ) -> None:
-        self._turnstile = turnstile
+        self._turnstile = turnstile_folder(kubelet_dir)
         self._agent_socket = agent_socket
         self._client = client
         self._progress = progress
@@ -142,14 +145,13 @@ class Driver:
         is_unchecked = binding.mount_of(target) == target
         try:
             binding.relink(target, self._link_for(call))
-            self._notes.end_old_barrier(call)
         except OSError as error:
             log.error("cannot take over the mount at %s: %s", target, error)
-        if is_unchecked and self._turnstile:
+        if is_unchecked:
             self._checks.begin(call.owner)
 
-    def _link_for(self, call: volumes.Acquire) -> Path | None:
-        return self._turnstile and self._turnstile / name_of(call.target)
+    def _link_for(self, call: volumes.Acquire) -> Path:
+        return self._turnstile / name_of(call.target)
 
     async def _list_targets(self) -> volumes.Reply | None:
         """It also lets the agent see whether each mount is of its own copy."""

@@ -16,8 +16,7 @@ from weightline.protocol.volumes import Acquire
 
 log = logging.getLogger(__name__)
 
-_SUFFIX, _OLD_SUFFIX = ".note", ".json"
-"""A driver of 0.6.0 could not start if it found a note whose target is a link."""
+_SUFFIX = ".note"
 
 
 def name_of(target: str) -> str:
@@ -31,13 +30,9 @@ class Notes:
     def __init__(self, kubelet_dir: Path) -> None:
         self.mounted: dict[str, Acquire] = {}
         self._pods = kubelet_dir / "pods"
-        folders = f"*/plugins/{DRIVER}"
-        for path in [
-            *self._pods.glob(f"{folders}/*{_SUFFIX}"),
-            *self._pods.glob(f"{folders}/*{_OLD_SUFFIX}"),
-        ]:
+        for path in self._pods.glob(f"*/plugins/{DRIVER}/*{_SUFFIX}"):
             try:
-                call = msgspec.json.decode(path.replace(path.with_suffix(_SUFFIX)).read_bytes(), type=Acquire)
+                call = msgspec.json.decode(path.read_bytes(), type=Acquire)
                 self.mounted[call.target] = call
             except (OSError, msgspec.DecodeError) as error:
                 log.warning("passing over %s: %s", path, error)
@@ -54,13 +49,6 @@ class Notes:
         if call := self.mounted.pop(target, None):
             with suppress(OSError):  # A note counts only while its target is mounted.
                 self._path(call).unlink()
-
-    def end_old_barrier(self, call: Acquire) -> None:
-        """0.6.0 held a Pod back by setting the kubelet's `etc-hosts` aside for a link to nowhere."""
-        own = self._path(call).parent
-        hosts, aside = own.parents[1] / "etc-hosts", own / "etc-hosts"
-        if hosts.is_symlink():
-            aside.replace(hosts) if aside.exists() else hosts.unlink()
 
     def _path(self, call: Acquire) -> Path:
         return self._pods / call.owner.uid / "plugins" / DRIVER / f"{name_of(call.target)}{_SUFFIX}"

@@ -12,7 +12,7 @@ from lightkube import AsyncClient
 from weightline.common.node import run_until_stopped
 from weightline.kubernetes.api import kube_config
 from weightline.kubernetes.csi import protocol, turnstile
-from weightline.kubernetes.csi.driver import Driver
+from weightline.kubernetes.csi.driver import Driver, turnstile_folder
 from weightline.kubernetes.csi.progress import Progress
 from weightline.kubernetes.node import machine_name
 from weightline.kubernetes.pods import DRIVER, MACHINE_LABEL
@@ -26,26 +26,24 @@ def socket_path(kubelet_dir: Path) -> Path:
     return kubelet_dir / "plugins_registry" / f"{DRIVER}.sock"
 
 
-def run(node: str, agent_socket: Path, kubelet_dir: Path, check_containers: bool) -> None:
+def run(node: str, agent_socket: Path, kubelet_dir: Path) -> None:
     """Returns on SIGTERM or SIGINT, and leaves every mount in place."""
-    run_until_stopped(node, lambda: _serve(node, agent_socket, kubelet_dir, check_containers))
+    run_until_stopped(node, lambda: _serve(node, agent_socket, kubelet_dir))
 
 
-async def _serve(node: str, agent_socket: Path, kubelet_dir: Path, check_containers: bool) -> None:
+async def _serve(node: str, agent_socket: Path, kubelet_dir: Path) -> None:
     endpoint = socket_path(kubelet_dir)
     if not endpoint.parent.is_dir():
         message = f"there is no {endpoint.parent}; set `kubeletDir` to the kubelet's root folder"
         raise WeightlineError(Code.BAD_CONFIG, message)
     # Like the gate controller, it uses no proxy to reach its own cluster.
     client, server = AsyncClient(kube_config(), trust_env=False), grpc.aio.server()
-    folder = kubelet_dir / "plugins" / DRIVER / "turnstile"
-    links = folder if check_containers else None
+    folder = turnstile_folder(kubelet_dir)
     async with asyncio.TaskGroup() as tasks:
-        device = _mount_turnstile(links) if links else None
+        device = _mount_turnstile(folder)
         progress = Progress(client, node, tasks)
-        driver = Driver(str(agent_socket), client, progress, tasks, kubelet_dir, links)
-        if device is not None:
-            tasks.create_task(turnstile.serve(device, driver.lead))
+        driver = Driver(str(agent_socket), client, progress, tasks, kubelet_dir)
+        tasks.create_task(turnstile.serve(device, driver.lead))
         service = _Service(driver, node, endpoint)
         protocol.serve(server, service.handlers())
         server.add_insecure_port(f"unix:{endpoint}")
@@ -56,7 +54,7 @@ async def _serve(node: str, agent_socket: Path, kubelet_dir: Path, check_contain
             raise WeightlineError(Code.BAD_CONFIG, f"the kubelet refused the driver: {await service.refusal}")
         finally:
             await server.stop(None)
-            if not (links and driver.has_mounts):
+            if not driver.has_mounts:
                 turnstile.unmount(folder)  # So that an uninstall or a rollback leaves nothing.
 
 

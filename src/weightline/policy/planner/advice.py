@@ -8,7 +8,6 @@ from weightline.policy.planner.index.copies import MANY_COPIES, CopyIndex
 from weightline.policy.planner.index.entities import MachineEntry
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL
 from weightline.records.guidance import Wants
-from weightline.records.levels import SITES_LEVEL
 
 PAUSE_S_A_COPY = 0.000_05
 """Advice takes time in proportion to a machine's copies, so one with thousands gets it less often."""
@@ -50,9 +49,6 @@ class Advisor:
         evict = dict.fromkeys([v for v in host.held if v.record and v.record.retired] + victims)
         for_warming = len(evict) if victims else 0
         warmed = sorted(version.name for version in values.asked if version in host.held)
-        if warmed and host.spec.level <= SITES_LEVEL:
-            # Such an agent evicts what is listed before anything else, so this puts asked-for copies last.
-            evict |= dict.fromkeys([version for version in host.held if version not in values.asked])
         arriving = host.fetches or host.load or not {v.name for v in host.live}.issubset(host.report.resident)
         unload = values.unload_order(host, now) if arriving and values.enabled else []
         self._index.review_warm(host)

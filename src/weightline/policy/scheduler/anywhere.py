@@ -41,7 +41,6 @@ from weightline.records.anywhere import (
     request_of,
 )
 from weightline.records.catalog import Deletion
-from weightline.records.levels import LEVEL
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.starts import ENDED_STATES, Start, StartSpec, State, start_id
@@ -234,7 +233,6 @@ class Anywhere:
         }
         is_recent = abs(self._cache.now - plan.created_at) < AWAIT_OFFERS_S
         waits = any(each.is_pending and (is_recent or not each.reason) for each in by_site.values())
-        waits &= self._cache.format >= LEVEL
 
         def counts(replicas: int) -> Counter[str]:
             counted = Counter[str]()

@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from weightline.policy.state import CatalogState
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.manifests import Share
 from weightline.records.names import is_delta
 from weightline.records.parts import part_names
@@ -14,7 +13,7 @@ def trees_for(state: CatalogState, machine: str, copy: str, split: tuple[Share, 
     """It needs no tree for files that another copy on the machine has."""
     if (record := state.holdable(copy)) is None:
         return []
-    shares = split if split and knows_parts(state, machine) else record.manifest.shares
+    shares = split or record.manifest.shares
     if not (shares or state.containing(copy) or is_delta(copy)):
         return [copy]
 
@@ -45,7 +44,3 @@ def split_of(state: CatalogState, copy: str) -> tuple[Share, ...]:
         return ()
     trees = {tree.version: tree for name in names for tree in state.parts[name].manifest.by_tree()}
     return tuple(Share(name, tuple(tree.distinct_files())) for name, tree in trees.items())
-
-
-def knows_parts(state: CatalogState, machine: str) -> bool:
-    return machine in state.machines and state.machines[machine].spec.level >= SITES_LEVEL

@@ -8,7 +8,6 @@ from sortedcontainers import SortedList
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.catalog import Deletion
 from weightline.records.changes import MAX_CHANGES, LoggedChange
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.teams import Principal
 
 
@@ -26,8 +25,6 @@ class ChangeLog:
 
     def add(self, change: LoggedChange) -> None:
         cache = self._cache
-        if cache.format < SITES_LEVEL:
-            return
         if len(cache.state.changes) >= MAX_CHANGES:
             _, oldest = min((-len(names), names[0]) for names in self._alike.values())
             cache.write(Deletion(LoggedChange, oldest))

@@ -10,7 +10,6 @@ from weightline.policy.scheduler.liveness import Liveness
 from weightline.records.catalog import Deletion
 from weightline.records.custody import Custody, CustodyReport
 from weightline.records.leases import Lease, Purpose, lease_name
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.machines import Duty, Inventory, Machine
 from weightline.records.parts import copy_names
 from weightline.records.versions import Version
@@ -128,7 +127,7 @@ class Custodies:
     def commit_kept(self) -> None:
         """Makes leases of the planner's choice of kept copies."""
         cache = self._cache
-        for machine, version, is_kept in self._planner.take_kept() if cache.format >= SITES_LEVEL else ():
+        for machine, version, is_kept in self._planner.take_kept():
             name = lease_name(machine, version, Purpose.KEEP)
             if is_kept != (name in cache.state.leases):
                 cache.write(Lease(name, machine, version, Purpose.KEEP) if is_kept else Deletion(Lease, name))
@@ -136,7 +135,7 @@ class Custodies:
     def _may_decide(self) -> bool:
         cache = self._cache
         is_early = cache.working_s < self._led_from_s + FIRST_REPORTS_S and not self._liveness.settled
-        return cache.format >= SITES_LEVEL and not is_early
+        return not is_early
 
     def look_again(self, version: str) -> None:
         self._due[version] = None

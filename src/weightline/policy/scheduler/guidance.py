@@ -262,7 +262,7 @@ class Guide:
             if name in swarm.plans
         }
         for version, swarm in swarms.items():
-            if swarm.split and version in plans and cargo.knows_parts(self._cache.state, name):
+            if swarm.split and version in plans:
                 plans[version] = replace(plans[version], split=swarm.split)
         wants, rebuilds = self._wants.get(name, _NO_WANTS), self._rebuilding.advice.get(name, {})
         if rebuilds:

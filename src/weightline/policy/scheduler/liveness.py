@@ -10,7 +10,6 @@ from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.power_cuts import PowerCuts
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.machines import Duty, Enrolment, Machine, Reprieve
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Presence
@@ -236,8 +235,6 @@ class Liveness:
 
     def _reprieves(self, machine: Machine, lost: list[Start]) -> dict[str, Reprieve]:
         """An operator who gives up a machine that is heard means its servers to stop."""
-        if self._cache.format < SITES_LEVEL or machine.spec.level < SITES_LEVEL:
-            return {}
         reprieves = machine.reprieves | {
             start.server_id: Reprieve.ADOPT if _is_staying_replica(start) else Reprieve.DRAIN
             for start in lost

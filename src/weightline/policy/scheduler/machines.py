@@ -8,7 +8,6 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
 from weightline.records.commands import DeclareDead, DrainBy, EnrolMachine, ForgetMachines, SetDuty
-from weightline.records.levels import SITES_LEVEL, require_format
 from weightline.records.machines import REVOCATION_KEPT_S, Duty, Enrolment, Inventory, Machine, Reprieve
 from weightline.records.names import version_of
 from weightline.records.reasons import Code, WeightlineError
@@ -71,7 +70,6 @@ def set_duty(cache: SchedulerCache, command: SetDuty) -> None:
 
 
 def drain_by(cache: SchedulerCache, command: DrainBy) -> None:
-    require_format(cache.format, SITES_LEVEL, "a drain with a deadline")
     for machine in cache.machines(command.machines):
         if not command.announced:
             notice, resumes = machine.notice, None

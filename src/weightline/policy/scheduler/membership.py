@@ -8,7 +8,6 @@ from weightline.policy.sites import membership, quorum
 from weightline.policy.sites.membership import own_site
 from weightline.records import commands
 from weightline.records.catalog import Change, Deletion
-from weightline.records.levels import LEVEL, SITES_LEVEL, require_format
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Ruling
@@ -16,7 +15,6 @@ from weightline.records.sites import UNNAMED, Invitation, Site, Standing
 
 
 def apply(cache: SchedulerCache, command: commands.AboutMembership) -> None:
-    require_format(cache.format, SITES_LEVEL, "sites")
     known, before = cache.state.sites, cache.site
     match command:
         case commands.MergeSites(told_by=(name, tenure)):
@@ -114,7 +112,6 @@ def _remove(cache: SchedulerCache, name: str) -> None:
 
 
 def _note_bench(cache: SchedulerCache, command: commands.NoteBench) -> None:
-    require_format(cache.format, LEVEL, "a majority of sites")
     state, own, bench = cache.state, cache.site, command.bench
     if own is None or (bench, command.generation) != (quorum.bench_of(state.sites), cache.generation):
         raise WeightlineError(Code.CONFLICT, "the sites have changed meanwhile, or this one was restored")

@@ -13,7 +13,6 @@ from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.versions import refuse_under_consent
 from weightline.records.catalog import Deletion, LiveRecord
 from weightline.records.commands import ClaimPod, DescribeNodes
-from weightline.records.levels import LEVEL, require_format
 from weightline.records.limits import MAX_GPUS
 from weightline.records.machines import Duty, Machine, Node
 from weightline.records.pods import POD_RUNTIME, PodAccess, PodGroup, PodRequest
@@ -73,9 +72,6 @@ class Pods:
                 raise WeightlineError(Code.CONFLICT, message)
             return known
         spec = replace(self._accepted(request), labels={})
-        if machine.spec.level < spec.level:
-            message = f"the agent of {machine.name} is too old to mount a part; upgrade it"
-            raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished")
         if machine.duty is Duty.DRAINING:
             message = f"machine {machine.name} is drained; delete this Pod, or run `weightline uncordon`"
             raise WeightlineError(Code.CONFLICT, message)
@@ -112,7 +108,6 @@ class Pods:
 
     def _note_needs(self, command: DescribeNodes) -> None:
         cache, needs = self._cache, self._cache.state.pod_needs
-        require_format(cache.format, LEVEL, "a list of the versions that Pods name")
         if told := command.needs:
             note_use(cache, sorted(cache.state.versions.keys() & {*needs.named} - {*told.named}))
             needs = replace(needs, named=told.named, lately=told.lately, answered=told.answered)
@@ -147,7 +142,7 @@ class Pods:
             raise WeightlineError.of(reason)
         refuse_under_consent(self._cache, spec)
         team = team_of_pod(spec, self._cache.state.teams)
-        shares = max(0, min(MAX_GPUS, request.spec.gpu_shares)) if self._cache.format >= LEVEL else 0
+        shares = max(0, min(MAX_GPUS, request.spec.gpu_shares))
         return replace(spec, team=team, gpu_shares=shares)
 
 

@@ -8,7 +8,6 @@ from weightline.policy.scheduler import cargo
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.telemetry import work_on
 from weightline.records.guidance import Rebuild
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.machines import Duty
 from weightline.records.reports import Phase
 
@@ -37,7 +36,7 @@ class Rebuilding:
         advice = {
             copy: replace(rebuild, for_others=copy in for_others)
             for copy in wanted
-            if (rebuild := state.rebuild_on(machine, copy)) and self._is_able(machine)
+            if (rebuild := state.rebuild_on(machine, copy))
         }
         before = self.advice.pop(machine, {})
         if advice:
@@ -67,7 +66,7 @@ class Rebuilding:
                 name
                 for name in state.sources(way.base)
                 if name not in receivers and name not in asked and self._is_reachable(name)
-                if self._is_able(name) and state.machines[name].duty is Duty.ACTIVE
+                if name in state.machines and state.machines[name].duty is Duty.ACTIVE
             ]
             if able:
                 asked.append(next((name for name in able if self._has_ready(name, size)), able[0]))
@@ -90,9 +89,6 @@ class Rebuilding:
             if not self.for_others[name]:
                 del self.for_others[name]
         return released
-
-    def _is_able(self, machine: str) -> bool:
-        return self._cache.format >= SITES_LEVEL and cargo.knows_parts(self._cache.state, machine)
 
     def _lacks_room(self, machine: str, copy: str) -> bool:
         work = work_on(self._cache.reports.get(machine), copy)

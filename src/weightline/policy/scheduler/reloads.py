@@ -19,7 +19,6 @@ from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.retention import note_use
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.telemetry import holding_of
-from weightline.records.levels import LEVEL
 from weightline.records.loads import MAIN, Goal, Load, Step, Wanted
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Holding, Phase
@@ -70,7 +69,7 @@ class Reloads:
         return self._order(replica, lambda each: each.reload, has_turn)
 
     def load(self, replica: Start) -> Start:
-        return self._aim(replica, Goal.LOADED, awaits_head=self._cache.format >= LEVEL)
+        return self._aim(replica, Goal.LOADED, awaits_head=True)
 
     def _aim(self, replica: Start, goal: Goal, awaits_head: bool = False) -> Start:
         has_turn = goal is Goal.LOADED

@@ -10,7 +10,6 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.sites.upheavals import known_here
 from weightline.policy.state import CatalogState
 from weightline.records.commands import NoteCleared, SetRetention
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.names import version_of
 from weightline.records.ordering import place_after
 from weightline.records.reasons import Code, WeightlineError
@@ -83,7 +82,7 @@ def _note_lost(cache: SchedulerCache, lost: Start, machine: str) -> None:
 
 def note_use(cache: SchedulerCache, copies: Iterable[str]) -> None:
     """Call it as a server lets go of them."""
-    for name in map(version_of, copies) if cache.format >= SITES_LEVEL else ():
+    for name in map(version_of, copies):
         if not (last := cache.state.last_uses.get(name)) or cache.now >= last.at + USE_GRAIN_S:
             cache.write(LastUse(name, cache.now, lost=still_lost(cache.state, last) if last else {}))
 
@@ -91,9 +90,5 @@ def note_use(cache: SchedulerCache, copies: Iterable[str]) -> None:
 def note_gap(cache: SchedulerCache) -> None:
     """Any version may have been used just before an upgrade or a restore."""
     gap = cache.state.last_uses.get(EVERY_VERSION)
-    if (
-        cache.format >= SITES_LEVEL
-        and cache.state.versions
-        and not (gap and gap.generation == cache.generation)
-    ):
+    if cache.state.versions and not (gap and gap.generation == cache.generation):
         cache.write(LastUse(EVERY_VERSION, cache.now - USE_GRAIN_S, cache.generation))

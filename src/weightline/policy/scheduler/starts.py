@@ -14,7 +14,6 @@ from weightline.policy.scheduler.inheritance import cache_to_inherit
 from weightline.policy.scheduler.load import Load
 from weightline.policy.scheduler.wait_record import farthest_source
 from weightline.records.catalog import AWAITING_FACTS
-from weightline.records.levels import require_format
 from weightline.records.machines import Machine
 from weightline.records.pods import POD_RUNTIME
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -54,7 +53,6 @@ class Starts:
         spec = spec.with_defaults(version.gpus, version.terms.machines)
         if spec.machine and (size := spec.machines or 1) > 1:
             raise WeightlineError(Code.BAD_REQUEST, f"a replica of {size} machines cannot name one `machine`")
-        require_format(self._cache.format, spec.level, "groups and priorities")
         return spec
 
     def within_quota(self, spec: StartSpec, count: int) -> tuple[int, Reason | None]:

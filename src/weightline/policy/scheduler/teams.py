@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.catalog import Deletion
 from weightline.records.commands import MakeToken, RevokeToken, SetTeam
-from weightline.records.levels import LEVEL, require_format
 from weightline.records.names import shown
 from weightline.records.ordering import place_after
 from weightline.records.reasons import Code, WeightlineError
@@ -64,7 +63,6 @@ def revoke_token(cache: SchedulerCache, command: RevokeToken) -> None:
     """Sites that were cut apart may each have made one of that name."""
     tokens = _called(cache, command.principal)
     if command.principal == EVERY_TOKEN:
-        require_format(cache.format, LEVEL, "revoking every token")
         for name in list(cache.state.invitations):
             cache.write(Deletion(Invitation, name))
         # A revocation is kept on a token's record. No secret has this hash, and no list shows it.

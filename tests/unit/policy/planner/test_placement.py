@@ -264,10 +264,9 @@ def test_small_files_take_the_room_that_the_agent_gives_them():
     assert bench.start("many:1")[0].machine == "large"
 
 
-def test_a_start_that_names_its_machine_goes_only_there_and_only_if_its_agent_is_new_enough():
+def test_a_start_that_names_its_machine_goes_only_there():
     bench = Bench(2)
     bench.publish("a:1")
-    bench.add_machine("new", level=3)
+    bench.add_machine("new")
     first, second = bench.start("a:1", 2, machine="new")
     assert (first.machine, second.code) == ("new", Code.NO_CAPACITY)
-    assert bench.start("a:1", machine="m0", priority=1)[0].cause == "upgrade_unfinished"

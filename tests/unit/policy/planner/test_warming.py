@@ -79,7 +79,7 @@ def test_warming_gives_up_its_link_to_a_start():
     assert bench.wants["m0"].fetch == ("a:1",)
 
 
-def test_retired_copies_are_evicted_first_and_asked_for_ones_last():
+def test_retired_copies_are_evicted_first_and_asked_for_ones_are_not_listed():
     bench = Bench(1)
     bench.publish("plain:1")
     bench.publish("retired:1")
@@ -90,7 +90,7 @@ def test_retired_copies_are_evicted_first_and_asked_for_ones_last():
     bench.publish("asked:1", warm=1)
     bench.step()
     bench.finish("asked:1")
-    assert bench.wants["m0"].evict == ("retired:1", "plain:1")
+    assert bench.wants["m0"].evict == ("retired:1",) and bench.wants["m0"].warmed == ("asked:1",)
 
 
 @pytest.mark.parametrize("by_0_3_0", [False, True])

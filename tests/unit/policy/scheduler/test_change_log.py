@@ -22,10 +22,3 @@ def test_a_flood_pushes_out_only_its_own_kind_also_under_a_new_leader_whose_cloc
         standby.add(change("busy", "scale", str(number)))
     kept = [each.target for _, each in sorted(second.state.changes.items())]
     assert kept == ["d", "d", *map(str, range(52, MAX_CHANGES + 50))]
-
-
-def test_nothing_is_logged_that_an_older_controller_could_not_read():
-    cache = SchedulerCache()
-    cache.format = 2
-    ChangeLog(cache).add(change("admin", "scale"))
-    assert not cache.take_batch()

@@ -150,13 +150,6 @@ def test_a_machine_that_boots_again_returns_to_work_only_if_it_had_drained_itsel
     assert len(fleet.running()) == own
 
 
-def test_a_deadline_is_refused_while_an_older_leader_could_drop_it():
-    fleet = serving(1, 0)
-    fleet.scheduler.committed(1, fleet.revision, fleet.now, 2)
-    outcome = fleet.submit(commands.DrainBy(("m0",), Deadline("notice", fleet.now + 9, 9)))
-    assert outcome.refusal.cause == "upgrade_unfinished"
-
-
 @pytest.mark.parametrize("own", [False, True])
 def test_a_cordon_calls_off_no_drain(own):
     fleet = serving(1, 1)

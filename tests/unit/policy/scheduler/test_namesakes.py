@@ -5,8 +5,6 @@ from tests.support.policy.deployments import deployed, versions
 from weightline.policy.scheduler.attachments.controller import WORK_PER_STEP
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
-from weightline.records.levels import SITES_LEVEL
-from weightline.records.reasons import Code
 from weightline.records.starts import StartSpec
 
 MAKE_AGAIN = commands.SetDeployment("chat", StartSpec("m:2"), 1, RollLimits())
@@ -22,17 +20,6 @@ def test_it_gets_none_of_the_attachments():
     fleet.attach("n1999", "a:1")
     fleet.run(5)
     assert fleet.loaded(fleet.running()[0].name) == {"n1999": "a:1"} and len(fleet.catalog.attachments) == 1
-
-
-def test_while_an_older_controller_could_lead_it_waits_until_they_have_gone():
-    fleet = AttachingFleet(1)
-    fleet.scale("m:1", 0)
-    fleet.attach("sql", "a:1")
-    fleet.scheduler.committed(1, fleet.revision, fleet.now, catalog_format=SITES_LEVEL)
-    fleet.scheduler.submit(commands.DeleteDeployment("chat"), fleet.now)
-    assert fleet.submit(MAKE_AGAIN).refusal.code is Code.OVERLOADED
-    fleet.scheduler.committed(1, fleet.revision, fleet.now, catalog_format=SITES_LEVEL)
-    assert fleet.submit(MAKE_AGAIN).refusal is None and not fleet.catalog.attachments
 
 
 def test_it_neither_waits_for_the_drains_nor_shortens_them():

@@ -269,11 +269,3 @@ def test_nothing_gives_way_on_the_word_of_a_backup(size):
     fleet.deploy("batch", spec, 1)
     fleet.run(30)
     assert fleet.serving("chat") and not fleet.serving("batch")
-
-
-def test_a_refusal_does_not_deny_the_free_gpus_of_agents_that_are_too_old():
-    fleet, _ = full_fleet()
-    fleet.spec = replace(fleet.spec, level=2)
-    fleet.join("old")
-    (refused,) = fleet.ask("a:1", preemptible=True)
-    assert "no ready machine with an upgraded agent has 1 free GPU" in refused.reason.message

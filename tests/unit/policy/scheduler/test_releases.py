@@ -5,7 +5,7 @@ import pytest
 from tests.support.policy.deployments import change, chat, crash, deployed, move, rival, run_until, versions
 from tests.support.policy.scheduling import Fleet
 from weightline.records import commands
-from weightline.records.deployments import DeploymentChanges, RollLimits
+from weightline.records.deployments import RollLimits
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code
 from weightline.records.starts import StartSpec
@@ -175,14 +175,6 @@ def test_a_canary_needs_a_release_to_run_beside():
         command = commands.SetDeployment(name, StartSpec("a:1"), 2, RollLimits(), canary=1)
         assert fleet.submit(command).refusal.cause == "no_previous_release"
     assert chat(fleet).canary is None and "new" not in fleet.catalog.deployments
-
-
-@pytest.mark.parametrize("changes", [{"canary": 1}, {"min_ready_s": 5}])
-def test_new_settings_wait_until_no_older_controller_can_lead(changes):
-    fleet = deployed(2, 2)
-    fleet.scheduler.committed(1, fleet.revision, fleet.now, catalog_format=2)
-    command = commands.ChangeDeployment("chat", DeploymentChanges("a:2", **changes))
-    assert fleet.submit(command).refusal.cause == "upgrade_unfinished"
 
 
 def test_a_rollback_restores_the_whole_release_but_not_the_count_and_a_second_undoes_it():

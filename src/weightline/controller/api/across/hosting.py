@@ -16,7 +16,6 @@ from weightline.controller.leader.history import START_KEY_PREFIX
 from weightline.policy.state import Transition
 from weightline.records.anywhere import SITE_UNREACHABLE, Dealings, Offer, Share, Split, asker_of
 from weightline.records.commands import NoteDealings, StopStarts, TakeShare
-from weightline.records.levels import LEVEL
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.starts import Request, Start, StartSpec, State
@@ -111,7 +110,7 @@ class Hosting:
             await self._core.names.hearsay.record(take.team)
         key, held = f"{_prefix(sender)}{plan.name}/{plan.generation}/{take.share}", msgpack.encode(take.held)
         if share.generation != self._catalog.generation:
-            if self._catalog.format >= LEVEL and not self._catalog.shortage:
+            if not self._catalog.shortage:
                 await self._own.submit_again(TakeShare(key, plan.spec, 0, held=held))
         elif not await self._own.read(share.ids):
             stopped = share.ids if take.has_lapsed else take.stopped

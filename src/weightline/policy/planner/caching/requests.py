@@ -10,7 +10,6 @@ from weightline.policy.planner.caching.value import NONE_SPARED, Spared
 from weightline.policy.planner.caching.warmer import Warmer, dwarfs
 from weightline.policy.planner.index.entities import MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.masks import Mask, assign, members, prefer, shun, without
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.starts import StartSpec
 from weightline.records.units import format_bytes
 
@@ -150,21 +149,7 @@ class Requests:
     def steer(self, version: VersionState, now: float) -> bool:
         """Returns whether copies are still missing."""
         on_machines = version in self.asked_on and self._steer_machines(version, now)
-        is_gathered = self._gather(version, now)
-        return (version in self.in_force and self._steer_count(version, now)) or on_machines or is_gathered
-
-    def _gather(self, version: VersionState, now: float) -> bool:
-        """Holders of parts cannot feed an agent that knows no parts, so another gathers them for it."""
-        fleet, heard = self._fleet, without(self._fleet.alive, self._fleet.silent)
-        if not (version.parts and version.fetches and version.startable) or version.holders & heard:
-            return False
-        newer = fleet.having("level", SITES_LEVEL)
-        if not any(fetch.is_awaited and not fetch.host.bit & newer for fetch in version.fetches.values()):
-            return False
-        if not version.incoming & newer and all(part.holders & heard for part in version.parts):
-            able = self._warmer.lacking(version, heard) & newer & fleet.large_enough(version.room_bytes)
-            self._warmer.fetch(version, able, Purpose.ROLL, now)
-        return True
+        return (version in self.in_force and self._steer_count(version, now)) or on_machines
 
     def _steer_machines(self, version: VersionState, now: float) -> bool:
         machines = self.asked_on[version] if version.startable else 0

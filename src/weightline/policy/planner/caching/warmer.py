@@ -10,7 +10,6 @@ from weightline.policy.planner.caching.value import NONE_SPARED, Spared, Values
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.masks import Mask, prefer, shun, without
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.starts import StartSpec
 
 PRICE = 1.0
@@ -44,8 +43,7 @@ class Warmer:
     def lacking(self, version: VersionState, among: Mask | None = None) -> Mask:
         """Machines that lack it and whose link is idle. By default, only usable ones."""
         busy = version.holders | self.index.fetching | self.stalled.get(version, 0)
-        idle = without(self._fleet.usable if among is None else among, busy)
-        return idle & self._fleet.having("level", SITES_LEVEL) if version.whole else idle
+        return without(self._fleet.usable if among is None else among, busy)
 
     def able_to_rescue(self, version: VersionState, among: Mask) -> Mask:
         """Machines that lack it. One with an idle link is best, but only as urgent a rescue is waited for."""

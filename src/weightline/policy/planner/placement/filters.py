@@ -83,12 +83,9 @@ class Rule(NamedTuple):
 
 
 def _suited_machine(fleet: Fleet, need: Need) -> str:
-    suited, having = fleet.suited(need.spec), []
-    if fleet.labelled(need.spec) != suited:
-        having.append(f"{'the' if need.spec.runtime else 'a'} {need.runtime}")
-    if without(suited, fleet.having("level", need.spec.level)):
-        having.append("an upgraded agent")
-    return f"{need.machine} with {' and '.join(having)}" if having else need.machine
+    if fleet.labelled(need.spec) == fleet.suited(need.spec):
+        return need.machine
+    return f"{need.machine} with {'the' if need.spec.runtime else 'a'} {need.runtime}"
 
 
 def _free_gpus(count: int) -> str:
@@ -198,13 +195,6 @@ LASTING = (
         ),
         lambda host, need: f"has a {need.runtime} that needs further versions",
         "missing_version",
-    ),
-    Rule(
-        Code.NO_CAPACITY,
-        lambda fleet, need: fleet.having("level", need.spec.level),
-        lambda fleet, need: f"no {need.machine} has an agent that is new enough for this start; upgrade them",
-        lambda host, need: "has an agent that is too old for this start",
-        "upgrade_unfinished",
     ),
     DISK_SIZE,
     Rule(

@@ -11,7 +11,6 @@ from weightline.policy.planner.index.gpus import free_gpus, pick
 from weightline.policy.planner.index.masks import Mask, prefer, shun, without
 from weightline.policy.planner.placement.filters import Need
 from weightline.policy.state import CatalogState
-from weightline.records.levels import SITES_LEVEL
 from weightline.records.starts import LEFTOVER_CAUSES, Start, State
 
 _REMEMBERED_PRIORITIES = 32
@@ -161,10 +160,7 @@ class Yielding:
     def _users(self, host: MachineEntry) -> dict[int, list[Start]]:
         """The starts that hold or await each GPU, for those that somebody could take."""
         users: defaultdict[int, list[Start]] = defaultdict(list)
-        # An older agent knows nothing of a start whose GPUs come later.
-        for start in (
-            self._state.starts_on.get(host.name, {}).values() if host.spec.level >= SITES_LEVEL else ()
-        ):
+        for start in self._state.starts_on.get(host.name, {}).values():
             for gpu in start.booked_gpus:
                 users[gpu].append(start)
         return {

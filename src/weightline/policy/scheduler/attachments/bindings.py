@@ -14,7 +14,6 @@ from weightline.policy.scheduler.retention import note_use
 from weightline.policy.telemetry import holding_of
 from weightline.records.attachments import CANNOT_ATTACH, Attachment, Binding, Stage, binding_name
 from weightline.records.catalog import Deletion
-from weightline.records.levels import LEVEL
 from weightline.records.loads import (
     HOOK_FAILED,
     HOOK_MISSED,
@@ -90,7 +89,7 @@ class Bindings:
         )
 
     def move(self, binding: Binding, stage: Stage, reason: Reason | None = None) -> Binding:
-        awaits_head = stage is Stage.DETACHING and len(binding.machines) > 1 and self._cache.format >= LEVEL
+        awaits_head = stage is Stage.DETACHING and len(binding.machines) > 1
         return self._write(replace(binding, stage=stage, reason=reason, awaits_head=awaits_head))
 
     def explain(self, binding: Binding, reason: Reason) -> None:

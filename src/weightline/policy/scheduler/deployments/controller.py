@@ -15,7 +15,6 @@ from weightline.policy.scheduler.deployments.room import Room, lacks_room
 from weightline.policy.scheduler.deployments.stuck import Stuck
 from weightline.policy.scheduler.further_versions import refuse_unused
 from weightline.policy.scheduler.liveness import REPLACE_WITHIN_S
-from weightline.records.attachments import Target
 from weightline.records.catalog import Deletion, LiveRecord
 from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, Desired, Given
@@ -249,7 +248,6 @@ class Deployments:
             spec = starts.resolve(spec)
             refuse_unused(cache.state, spec, known.spec.with_versions if known else ())
         if known:
-            ranking.refuse_for_old_agents(cache, known, spec)
             spec = spec.ranked_as(known.spec)
         if (
             known
@@ -262,9 +260,6 @@ class Deployments:
         deployment = ranking.ranked_as(
             desired.updated(cache, known, replace(asked, spec=spec)), asked.spec, cache.now
         )
-        if not (known or deployment.id) and Target(name) in cache.state.attachments_of:
-            message = f"the attachments of the deleted deployment {name} are still being removed; retry"
-            raise WeightlineError(Code.OVERLOADED, message)
         if known and known.spec != spec and isinstance(command, ChangeDeployment):
             deployment = replace(deployment, rolled_back=command.move == "rollback")
         if moves := not known or (known.spec, known.canary) != (spec, asked.canary):

@@ -4,7 +4,6 @@ from msgspec.structs import asdict, replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.versions import refuse_if_retired
-from weightline.records.base import Stamp
 from weightline.records.commands import Asker, ChangeDeployment
 from weightline.records.deployments import (
     CRASH_LOOP,
@@ -14,7 +13,6 @@ from weightline.records.deployments import (
     Given,
     Release,
 )
-from weightline.records.levels import LEVEL, SITES_LEVEL, require_format
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Start, StartSpec, State
 from weightline.records.teams import owner_of
@@ -100,26 +98,17 @@ def check_access(cache: SchedulerCache, asker: Asker, known: Deployment | None, 
 def write(cache: SchedulerCache, deployment: Deployment) -> None:
     """Gives a wish that has changed a new revision."""
     known = cache.state.deployments.get(deployment.name)
-    is_stamped = bool(deployment.revision) or cache.format >= LEVEL
-    if deployment == known and is_stamped == bool(deployment.revision):
+    if deployment == known and deployment.revision:
         return
-    if is_stamped and not (
+    if not (
         known and known.revision and (known.wish, known.restored) == (deployment.wish, deployment.restored)
     ):
         deployment = replace(deployment, revision=cache.stamp())
     cache.write(deployment)
 
 
-def new_id(cache: SchedulerCache) -> Stamp:
-    return cache.stamp() if cache.format >= LEVEL else ()
-
-
 def updated(cache: SchedulerCache, known: Deployment | None, asked: Desired) -> Deployment:
     """The record for this desired state. Only a new release forgets failures and ends a halt."""
-    if asked.canary or asked.limits.min_ready_s:
-        require_format(cache.format, SITES_LEVEL, "`canary` and `min_ready_s`")
-    if asked.reload:
-        require_format(cache.format, SITES_LEVEL, "`reload`")
     asked = replace(asked, updated_at=cache.now)
     if known is None or known.spec != asked.spec:
         refuse_if_retired(cache, asked.spec)
@@ -149,7 +138,7 @@ def _emptied(cache: SchedulerCache, deployment: Deployment) -> Deployment:
 
 def _first(cache: SchedulerCache, fresh: Deployment) -> Deployment:
     """Just after a restore, it may be one that runs already."""
-    return replace(fresh, id=new_id(cache), unknown_since=cache.state.deleted_deployments.unknown_since)
+    return replace(fresh, id=cache.stamp(), unknown_since=cache.state.deleted_deployments.unknown_since)
 
 
 def _following(cache: SchedulerCache, known: Deployment, fresh: Deployment) -> Deployment:

@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.deployments import Deployment
-from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import StartSpec
 
 
@@ -28,21 +27,6 @@ def ranked_as(deployment: Deployment, model: StartSpec, now: float) -> Deploymen
         earlier=tuple(replace(each, spec=each.spec.ranked_as(model)) for each in deployment.earlier),
         updated_at=now,
     )
-
-
-def refuse_for_old_agents(cache: SchedulerCache, known: Deployment, model: StartSpec) -> None:
-    """A rank goes into every release, so none would be left that such an agent may run."""
-    if (level := known.spec.ranked_as(model).level) > known.spec.level:
-        names = {
-            name for start in cache.state.starts_of_deployment[known.name].values() for name in start.machines
-        }
-        for machine in filter(None, map(cache.state.machines.get, sorted(names))):
-            if machine.spec.level < level:
-                message = (
-                    f"the agent of {machine.name} is too old for `priority` and `preemptible`, "
-                    "so its replicas could not be replaced; upgrade it first"
-                )
-                raise WeightlineError(Code.CONFLICT, message, "upgrade_unfinished")
 
 
 def _differs(spec: StartSpec, model: StartSpec) -> bool:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deletions import was_deleted
-from weightline.policy.scheduler.deployments import desired, naming, ranking
+from weightline.policy.scheduler.deployments import naming, ranking
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.failures import without_halt
 from weightline.policy.scheduler.machines import is_only_enrolled, is_unheard
@@ -83,7 +83,7 @@ def confirmed(cache: SchedulerCache, deployment: Deployment) -> Deployment:
     if "replicas" not in named and not is_vouched_for and len(found) > deployment.replicas:
         deployment = replace(deployment, replicas=len(found), updated_at=cache.now)
     if deployment.id and was_deleted(cache, deployment.name, deployment.id):
-        deployment = replace(deployment, id=desired.new_id(cache))
+        deployment = replace(deployment, id=cache.stamp())
     return replace(deployment, restored=False, adopted=False, guessed=(), stale=False)
 
 
