@@ -7,8 +7,10 @@ and older controllers refuse to open it. An agent's level is in its `MachineSpec
 
 from weightline.records.reasons import Code, WeightlineError
 
-LEVEL = 4
+LEVEL = 5
 """That of this release. Compare with the level that brought a feature, and never with this one."""
+MIRRORS_LEVEL = 5
+"""That of 0.9.0, which brought mirrors."""
 LEAST_LEVEL = 4
 """That of 0.8.0, the oldest release that may run beside this one. A lower format is raised to it."""
 

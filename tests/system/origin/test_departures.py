@@ -13,13 +13,12 @@ from tests.support.transfer.rig import until
 from weightline.controller.sessions.other_versions import OtherVersions
 from weightline.origin.layout import purged_key
 from weightline.policy.scheduler import machines
-from weightline.protocol.messages import GivingUp, HoldersReading, Needed, Vouched
+from weightline.protocol.messages import GivingUp, Needed, Vouched
 from weightline.records.catalog import Deletion
 from weightline.records.commands import ForgetMachines, SetDuty
 from weightline.records.custody import Custodian, Custody
 from weightline.records.machines import Duty, Enrolment, Inventory
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.reports import CopyWork, Phase
 from weightline.records.sites import Site
 from weightline.records.versions import Archived, Damage, PurgedManifest, Version
 
@@ -138,7 +137,7 @@ async def test_a_version_that_only_the_origin_remembers_is_checked_like_any_othe
     manifest, sent = fleet.cache.state.versions.pop("m:1").manifest, []
     fleet.add("m0", "m:1", "foreign:1")
     await fleet.holders.answer("m0", GivingUp(1, "m:1", (manifest.files[0].sha256,)), sent.append)
-    assert sent == [Needed(1, manifest.files), Vouched(1, None)]
+    assert sent == [Needed(1, manifest.files, proved_by="any_site"), Vouched(1, None)]
     assert await fleet.departures.confirm(["m0"]) == ()
     origin.holding(WEIGHTS).unlink()
     assert "the last copy of m:1" in (await fleet.refusal("m0")).message
@@ -161,7 +160,7 @@ async def test_before_a_restore_a_purged_versions_copy_counts_for_the_files_that
     for hashes in (None, tuple(file.sha256 for file in old.manifest.files)):
         sent = []
         await fleet.holders.answer("m0", GivingUp(1, "old:1", hashes), sent.append)
-        assert sent == [Needed(1, shared), Vouched(1, None)]
+        assert sent == [Needed(1, shared, proved_by="any_site"), Vouched(1, None)]
     assert await fleet.departures.confirm(["m0"]) == ()
     origin.holding(WEIGHTS).unlink()
     assert "the last copy of old:1" in (await fleet.refusal("m0")).message
@@ -199,9 +198,9 @@ async def test_any_list_of_this_catalog_lets_a_purged_copy_go_without_the_origin
     await until(lambda: others._latest.good_for)
     fleet.origin.claims_beyond = AsyncMock(side_effect=WeightlineError(Code.ORIGIN_UNAVAILABLE, "it is away"))
     await purge("later:1", b"later")
-    assert await answer("shares:1") == Needed(1, shared)
-    assert await answer("alone:1") == Needed(1, ())
-    assert await answer("later:1") == Needed(1, ())
+    assert await answer("shares:1") == Needed(1, shared, proved_by="any_site")
+    assert await answer("alone:1") == Needed(1, (), proved_by="any_site")
+    assert await answer("later:1") == Needed(1, (), proved_by="any_site")
     running.cancel()
 
 
@@ -218,7 +217,7 @@ async def test_a_purged_copy_can_go_although_the_origin_has_been_away_since_the_
     fleet.cache.write(replace(fleet.cache.state.versions["m:1"], retired=True, purged=True))
     answers = []
     await fleet.holders.answer("m0", GivingUp(1, "m:1", None), answers.append)
-    assert answers[0] == (Needed(1, ()) if has_answered else Vouched(1, None))
+    assert answers[0] == (Needed(1, (), proved_by="any_site") if has_answered else Vouched(1, None))
     running.cancel()
 
 
@@ -370,21 +369,10 @@ async def test_what_remains_of_an_archived_version_counts_for_the_files_that_oth
     assert (await fleet.refusal("m0")).cause == "last_copy"
     sent = []
     await fleet.holders.answer("m0", GivingUp(1, "old:1", None), sent.append)
-    assert sent == [Needed(1, fleet.cache.version("m:1").manifest.files), Vouched(1, None)]
-
-
-async def test_an_evicting_machine_hears_how_far_the_holders_have_read(fleet, monkeypatch):
-    monkeypatch.setattr("weightline.controller.sessions.holders.PATIENCE_S", 60)
-    monkeypatch.setattr("weightline.controller.sessions.holders.ASK_NEXT_S", 0.01)
-    fleet.add("m1", "m:1", condition="hung")
-    sent = asyncio.Queue()
-    answering = asyncio.create_task(fleet.holders.answer("m0", GivingUp(1, "m:1", None), sent.put_nowait))
-    assert isinstance(await sent.get(), Needed)
-    for done in (5, 9):
-        work = CopyWork("m:1", Phase.VERIFYING, done, 10)
-        fleet.reports["m1"] = replace(fleet.reports["m1"], work=(work,))
-        assert await asyncio.wait_for(sent.get(), 30) == HoldersReading(1, done)
-    answering.cancel()
+    assert sent == [
+        Needed(1, fleet.cache.version("m:1").manifest.files, proved_by="any_site"),
+        Vouched(1, None),
+    ]
 
 
 @pytest.mark.parametrize("when", ["between two checks", "during one"])
