@@ -932,6 +932,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [secret_that_becomes_a_link_is_readable](bugs/secret_that_becomes_a_link_is_readable.md) | A hidden file that was replaced by a link could be read under root |
 | [served_version_in_memory_stays_off_a_full_disk](bugs/served_version_in_memory_stays_off_a_full_disk.md) | A version in memory was served with nothing on the disk, beside idle copies |
 | [server_keeps_deleted_shared_memory](bugs/server_keeps_deleted_shared_memory.md) | A server kept deleted shared memory allocated |
+| [server_reads_the_hubs_token](bugs/server_reads_the_hubs_token.md) | A team's server read the agent user's token for the hub |
 | [server_reads_the_join_token_file](bugs/server_reads_the_join_token_file.md) | Servers could read the join token |
 | [server_reads_the_next_join_token](bugs/server_reads_the_next_join_token.md) | Running servers could read a join token in the agent's folder |
 | [server_that_never_listens_is_listed](bugs/server_that_never_listens_is_listed.md) | A server that never opened its port was an endpoint |

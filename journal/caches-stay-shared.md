@@ -33,4 +33,15 @@ A lasting folder for each team was rejected on paper, since it would need a cap 
 
 **A third step** makes `~/.cache/huggingface/modules` private for servers of no team too. A model's own code is copied there under the name of its folder, so two models collide there in plain use. Fetched models and kernels are named by their repository or their source, and do not. Treating every server like a team's was rejected: a server of 0.7.0 that downloads a large model into that cache would then hold it in memory, against `scratch_bytes`.
 
-**What remains.** A hostile server of no team can still change the other caches. Teams that use one runtime share the folders that it names, and its script's own folder.
+**The fourth step** gives every server a team's view, since a hostile server of no team could still leave code for another. The two reasons against it were met separately.
+
+| What sharing gave | Now |
+|---|---|
+| Kernels that last | Each folder for kernels that `HOME` has is a link into the server's `{cache_dir}`, which has a cap and a check for torn entries. That is made even if the runtime names none, and a launch goes on without it if it cannot be made |
+| Downloads that last, and models that arrive later | The runtime lists the folder under `expose`. Otherwise a download counts against `scratch_bytes`, and fails there with an error |
+
+Making the folder for every runtime would have put its writes in front of servers that compile nothing. Mounts in place of the links would follow a link that an earlier server had left in the folder. `{cache_dir}` is now kept apart by team too, or this step would have given teams something new to share.
+
+The five faults above have tests on the new view. One of them did show again, as it had for teams all along: the folders above a fetched model belonged to root, so a server that gave up root could not write there. Where `~/.cache` was a link to another disk, no server could. Both are now private and writable.
+
+**What remains.** Teams that use one runtime share the folders that it names, and its script's own folder.

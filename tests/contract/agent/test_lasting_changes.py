@@ -18,12 +18,17 @@ def cache(home: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
     return write(home / "user/.cache/huggingface/module.py", "fetched\n").parent
 
 
-async def test_a_teams_server_reads_fetched_models_and_shares_no_code_through_a_cache(home, cache):
+@pytest.fixture
+def model(cache: Path) -> Path:
+    return write(cache / "hub/models--a--b/module.py", "fetched\n").parent
+
+
+async def test_a_server_reads_fetched_models_and_shares_no_code_through_a_cache(home, cache):
     weights = write(cache / "hub/models--a--b/w", "weights\n")
     script = (
         "cd; cd .c?che/hug*; echo own >> module.py; cat module.py hub/*/w; mkdir hub/new; rm hub/*/w 2>&-"
     )
-    for team in ("red", "blue"):
+    for team in ("red", "blue", "", ""):
         assert await output_of(home, shell(script), team=team) == "own\nweights\n"
     assert (cache / "module.py").read_text() == "fetched\n" and os.listdir(cache / "hub") == ["models--a--b"]
     assert weights.exists()
@@ -32,7 +37,7 @@ async def test_a_teams_server_reads_fetched_models_and_shares_no_code_through_a_
 @pytest.mark.parametrize("was_there", [False, True])
 @pytest.mark.parametrize("is_exposed", [False, True])
 async def test_no_server_runs_the_code_of_anothers_model_unless_the_runtime_asks(
-    home, cache, was_there, is_exposed
+    home, cache, model, was_there, is_exposed
 ):
     if was_there:
         (cache / "modules").mkdir()
@@ -42,7 +47,6 @@ async def test_no_server_runs_the_code_of_anothers_model_unless_the_runtime_asks
     assert await output_of(home, shell(script, "next", expose=expose)) == "first\n" * is_exposed + "next\n"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="servers of no team share the other caches")
 async def test_a_server_leaves_no_code_in_a_cache_that_its_runtime_does_not_expose(home, cache):
     await output_of(home, shell("cd; cd .c?che/hug*; echo changed >> module.py"))
     assert (cache / "module.py").read_text() == "fetched\n"
@@ -78,28 +82,62 @@ async def test_writes_to_a_cache_below_an_exposed_folder_reach_the_machine(home,
     assert (cache / "tuned").read_text() == "data\n"
 
 
-async def test_a_running_server_sees_the_files_that_the_machine_saves_in_a_cache(home, cache):
+async def test_a_running_server_sees_the_files_that_the_machine_saves_in_a_fetched_model(home, model):
     async with launcher(home, {"r": shell("true")}) as agent:
-        seen = Path(f"/proc/{agent.server(await agent.run('r')).pid}/root{cache}")
+        seen = Path(f"/proc/{agent.server(await agent.run('r')).pid}/root{model}")
         assert (seen / "module.py").read_text() == "fetched\n" and not (seen / "added").exists()
         for name in ("module.py", "added"):
-            write(cache / "draft", "new").replace(cache / name)
+            write(model / "draft", "new").replace(model / name)
             assert (seen / name).read_text() == "new"
 
 
 @needs_root
-async def test_a_cache_keeps_its_owner_and_mode(home, cache):
-    os.chown(cache, NOBODY, NOBODY)
-    cache.chmod(0o700)
-    assert await output_of(home, shell("cd; stat -c '%u %a' .c?che/hug*")) == f"{NOBODY} 700\n"
+async def test_a_fetched_model_keeps_its_owner_and_mode(home, model):
+    os.chown(model, NOBODY, NOBODY)
+    model.chmod(0o700)
+    assert await output_of(home, shell("cd; stat -c '%u %a' .c?che/hug*/hub/*")) == f"{NOBODY} 700\n"
 
 
 @needs_root
-def test_a_disk_that_is_mounted_in_a_cache_is_there(home, cache):
-    write(cache / "hub/w", "beneath\n")
-    mounts = f"mount -t tmpfs disk {cache}/hub; echo mounted > {cache}/hub/w"
-    server = confined(home, 0, f"cat {cache}/hub/w", mounts, expose=[], environment={"HOME": f"{home}/user"})
+@pytest.mark.parametrize("link", [None, ".cache", ".cache/huggingface", ".cache/huggingface/hub"])
+async def test_a_server_that_gives_up_root_can_write_to_its_caches_wherever_they_lie(home, model, link):
+    (home / "user/.cache/vllm").mkdir()
+    if link:
+        (home / "user" / link).rename(home / "moved")
+        (home / "user" / link).symlink_to(home / "moved")
+    script = "cd; for each in .c?che .c?che/vll? .c?che/hug* .c?che/hug*/hub; do touch $each/new; done"
+    script += "; cat .c?che/hug*/hub/*/module.py"
+    runtime = shell(f'setpriv --reuid {NOBODY} sh -ec "$0"', script)
+    assert await output_of(home, runtime) == "fetched\n"
+    assert not [*(home / "user").rglob("new"), *(home / "moved").rglob("new")]
+
+
+@needs_root
+def test_a_disk_that_is_mounted_in_a_cache_is_there(home, model):
+    hub = model.parent
+    mounts = f"mount -t tmpfs disk {hub}; mkdir {model}; echo mounted > {model}/module.py"
+    script = f"cat {model}/module.py"
+    server = confined(home, 0, script, mounts, expose=[], environment={"HOME": f"{home}/user"})
     assert server.communicate()[0] == "mounted\n"
+
+
+async def test_compiled_kernels_last_for_one_team_runtime_and_version(home, cache):
+    shared = write(home / "user/.triton/kernel", "")
+    runtime = shell("cd; cd .tr?ton; echo $0 >> kernel; cat kernel", "{version}")
+    async with launcher(home, {"r": runtime, "other": runtime}) as agent:
+
+        async def kernels(name: str = "r", **spec: str) -> int:
+            return (await agent.output(await agent.run(name, **spec))).count(":")
+
+        assert [await kernels(), await kernels(), await kernels("other")] == [1, 2, 1]
+        assert [await kernels(team=team) for team in ("red", "blue", "red")] == [1, 1, 2]
+    assert shared.read_text() == ""
+
+
+async def test_an_exposed_cache_of_kernels_is_the_machines(home, cache):
+    shared = write(home / "user/.triton/kernel", "")
+    await output_of(home, shell("cd; cd .tr?ton; echo new > kernel", expose=["~/.triton"]))
+    assert shared.read_text() == "new\n"
 
 
 async def test_an_output_that_is_named_in_an_installation_is_writable_at_each_start(home):

@@ -139,12 +139,15 @@ async def test_editable_packages_of_the_users_are_there(home, monkeypatch):
     assert await output_of(home, runtime, params={"file": f"{home}/etc/public"}) == "open\n"
 
 
-async def test_caches_of_models_and_kernels_in_home_last_and_its_keys_are_not_there(home, monkeypatch):
+async def test_models_in_home_are_there_kernels_last_and_its_keys_are_not_there(home, monkeypatch):
     monkeypatch.setenv("HOME", f"{home}/me")
-    lay_out(home, {"me/.cache/huggingface/hub/w": "cached\n", "me/.triton/old": "", "me/.ssh/id": "key\n"})
-    script = "cd; cat .cache/huggingface/hub/w .ssh/id 2>/dev/null; touch .triton/new .cache/other"
-    assert await output_of(home, shell(script)) == "cached\n"
-    assert (home / "me/.triton/new").exists() and not (home / "me/.cache/other").exists()
+    model = "me/.cache/huggingface/hub/models--a--b/w"
+    lay_out(home, {model: "cached\n", "me/.triton/old": "", "me/.ssh/id": "key\n"})
+    script = "cd; cat .cache/huggingface/hub/*/w .ssh/id .triton/new 2>/dev/null; touch .cache/other"
+    async with launcher(home, {"r": shell(f"{script}; echo kept > .triton/new")}) as agent:
+        outputs = [await agent.output(await agent.run("r")) for _ in range(2)]
+    assert outputs == ["cached\nready\n", "cached\nkept\nready\n"]
+    assert not (home / "me/.triton/new").exists() and not (home / "me/.cache/other").exists()
 
 
 @pytest.mark.parametrize("name", ["app.sock", "uds"])

@@ -1,23 +1,21 @@
-"""A start that an operator makes of a team's version is kept from the machine's caches too."""
+"""A start that an operator makes of a team's version gets that team's cache."""
 
 import tomli_w
 
-from tests.support.agent.confined import shell, write
+from tests.support.agent.confined import shell
 from tests.support.clusters.local import publish, run_replicas, weightline_json
 
 
-def test_a_versions_prefix_keeps_its_server_from_the_caches_only_if_it_is_a_team(up, tmp_path):
-    kernel = write(tmp_path / "user/.triton/kernel", "")
-    # A runtime that spelt out a folder would be shown all of it.
-    script = "cd; mkdir -p .tri$1ton; echo $0 >> .tri$1ton/kernel"
-    (file := tmp_path / "runtimes.toml").write_text(
-        tomli_w.dumps(
-            {"runtimes": {"r": shell(script, "{version}", env={"HOME": "{home}"}, params={"home": ""})}}
-        )
-    )
+def test_a_versions_prefix_gives_its_server_a_teams_cache_only_if_it_is_a_team(up, tmp_path):
+    runtimes = {"runtimes": {"r": shell("true", "{cache_dir}")}}
+    (file := tmp_path / "runtimes.toml").write_text(tomli_w.dumps(runtimes))
     cluster = up(machines=1, controllers=1, runtimes=str(file))
+
+    def cache_of_a_start() -> str:
+        return run_replicas(cluster, "red/m:1", runtime="r")[0].cache_dir
+
+    publish(cluster, "red/m:1")
+    of_no_team = cache_of_a_start()
+    assert cache_of_a_start() == of_no_team
     weightline_json("team", "red", cluster=cluster)
-    for version in ("red/m:1", "vendor/m:1"):
-        publish(cluster, version)
-        run_replicas(cluster, version, runtime="r", params={"home": f"{tmp_path}/user"})
-    assert kernel.read_text() == "vendor/m:1\n"
+    assert cache_of_a_start() != of_no_team

@@ -8,6 +8,7 @@ from weightline.agent.launcher.keeper_record import SERVER_HOME, Exposure
 from weightline.agent.launcher.machine_tree import MachineTree
 from weightline.agent.launcher.mount_table import within
 from weightline.agent.launcher.needs import Needs
+from weightline.agent.launcher.system_paths import MIXED
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -35,26 +36,35 @@ class AllowList:
         """Raises OSError."""
         self.shown: dict[str, bool] = {}
         """What is mounted from the machine, and whether each is a folder."""
-        self.links: dict[str, str] = {}
+        self._links: dict[str, str] = {}
         self.narrowed: set[str] = set()
         """Folders on the way to a secret. Their other entries are shown in their place."""
         self.writable: dict[str, bool] = {}
         """The nearest of these above a path says whether the server may write there."""
-        self.exposed: set[str] = set()
-        """What the runtime's `expose` lists, all of which is writable."""
         self._awaited: dict[str, str] = {}
         """Each folder in which a path that the runtime itself names has yet to appear, with that path."""
         self._outputs: set[str] = set()
         self._tree = MachineTree(environment.get("HOME", ""))
         secrets = self._hide([exposure.store, *_links_in(exposure.store), *exposure.own, *exposure.secrets])
         self._ways = {folder: secret for name, secret in secrets.items() for folder in _folders_above(name)}
+        listed = (path for pattern in exposure.expose for path in self._tree.matches(pattern))
+        self.exposed = {self._resolve_open(path)[0] for path in listed} - {""}
+        """What the runtime's `expose` lists, all of which is writable."""
+        self._home, self._mixed = "", set[str]()
+        if exposure.home.startswith("/"):
+            self._guard(self._tree.resolve(exposure.home)[0])
         Needs(self, self._tree, environment).gather(exposure)
         self._leave_out_secrets()
+
+    @property
+    def links(self) -> dict[str, str]:
+        """Those that the root needs besides the ones in what is shown."""
+        return {link: to for link, to in self._links.items() if not (self.shows(link) or self.hides(link))}
 
     def real(self, path: str) -> str:
         """Also keeps the links on the way, so that the path leads there for the server too."""
         real, _, links = self._tree.resolve(path)
-        self.links |= links
+        self._links |= links
         return real
 
     def shows(self, path: str) -> bool:
@@ -64,6 +74,9 @@ class AllowList:
 
     def hides(self, path: str) -> bool:
         return _lies_in(path, self._tree.hidden)
+
+    def is_mixed(self, path: str) -> bool:
+        return path in self._mixed
 
     def is_read_only(self, path: str) -> bool:
         nearest = next((each for each in (path, *_folders_above(path)) if each in self.writable), None)
@@ -99,6 +112,17 @@ class AllowList:
         if mode:
             self.writable[real] = is_output or self.writable.get(real, True)
 
+    def _guard(self, home: str) -> None:
+        """Nobody can list the secrets in a HOME, so a dot file there is shown only for its own sake."""
+        mixed = (self._tree.resolve(f"{home}/{name}")[0] for name in MIXED.split())
+        self._mixed = {path for path in mixed if not _lies_in(path, self.exposed)}
+        if home not in ("/", *TEMPORARY) and not _lies_in(home, self.exposed):
+            self._home = home
+            self._ways = dict.fromkeys(_folders_above(f"{home}/."), f"the dot files of {home}") | self._ways
+
+    def _is_dot_file(self, path: str) -> bool:
+        return bool(self._home) and path.startswith(f"{self._home}/.")
+
     def _hide(self, paths: list[str]) -> dict[str, str]:
         """Returns every name on which one of these depends, with the path that it was given by."""
         found: dict[str, str] = {}
@@ -126,8 +150,11 @@ class AllowList:
         folder, _, links = self._resolve_open(path)
         if any(within(folder, point) for point in self._tree.opaque):
             return
+        is_dot_file = self._is_dot_file(folder)
         while folder and not (mode := self._tree.resolve(folder)[1]):
             folder = folder.rpartition("/")[0]
+        if folder == self._home and (is_dot_file or not is_needed):
+            return
         if folder and mode and stat.S_ISDIR(mode) and self._add(folder, True, links):
             self.permit(folder, is_output=is_needed)
             if is_needed:
@@ -148,9 +175,9 @@ class AllowList:
         return ("", None, {}) if is_hidden or within(real, "/proc") else (real, mode, links)
 
     def _add(self, path: str, is_folder: bool, links: dict[str, str]) -> bool:
-        if within(SERVER_HOME, path):
+        if within(SERVER_HOME, path) or path in self._mixed:
             return False
-        self.links |= links
+        self._links |= links
         self.shown[path] = is_folder
         return True
 
@@ -165,9 +192,6 @@ class AllowList:
                 f"the runtime names {self._awaited[folder]}, which does not exist yet, so the server would "
                 f"see all of {folder}, where {self._ways[folder]} cannot be kept hidden; move one of the two"
             )
-        self.links = {
-            link: target for link, target in self.links.items() if not (self.shows(link) or self.hides(link))
-        }
 
     def _can_narrow(self, folder: str) -> bool:
         return os.access(folder, os.R_OK | os.X_OK) and len(self._tree.names(folder)) <= _MOST_ENTRIES
@@ -184,9 +208,10 @@ class AllowList:
             )
         self.narrowed.add(path)
         for entry in (f"{path}/{name}" for name in self._tree.names(path)):
-            if not self.hides(entry) and (found := self._tree.look(entry)):
+            is_left_out = self.hides(entry) or (path == self._home and self._is_dot_file(entry))
+            if not is_left_out and (found := self._tree.look(entry)):
                 if isinstance(found, str):
-                    self.links[entry] = found
+                    self._links[entry] = found
                 else:
                     self._narrow(entry, stat.S_ISDIR(found))
 

@@ -1,4 +1,4 @@
-"""The folders that servers see as `{cache_dir}`: one for each runtime, version and version that fills it.
+"""The folders that servers see as `{cache_dir}`: one for each team, runtime, version and filling version.
 
 A new one may begin as a copy of an earlier release's. No folder is shared between releases, so nothing that
 a release writes reaches the one that it is rolled back to. A server that reloads does take its folder into
@@ -67,9 +67,10 @@ class Caches:
         self._disinherited: set[str] = set()
         self._turn = asyncio.Lock()
 
-    def folder(self, runtime: str, version: str, filling: str | None = None) -> str:
+    def folder(self, runtime: str, version: str, filling: str | None = None, team: str = "") -> str:
         """What one release's cache version holds must not reach the release that it is rolled back to."""
-        suffix = _FILLED_FROM + sha256(filling.encode()).hexdigest()[:12] if filling else ""
+        key = f"{filling}\t{team}" if team else filling
+        suffix = _FILLED_FROM + sha256(key.encode()).hexdigest()[:12] if key else ""
         return f"{self.root}/cache-of-{quote(runtime, safe='')}/{copy_folder(version)}{suffix}"
 
     async def prepare(

@@ -26,7 +26,7 @@ DIR_VARIABLE = "WEIGHTLINE_AGENT_DIR"
 SHARED_MEMORY = "/dev/shm"
 SERVER_HOME = f"{SHARED_MEMORY}/weightline"
 """Where a server finds its folders on every machine."""
-SCRATCH, MODELS = f"{SERVER_HOME}/scratch", f"{SERVER_HOME}/models"
+SCRATCH, MODELS, OWN_CACHE = (f"{SERVER_HOME}/{name}" for name in ("scratch", "models", "cache"))
 
 Bind = tuple[tuple[str, ...], str, bool]
 """A folder of the machine, where the server sees it, and whether the server may write to it.
@@ -91,7 +91,10 @@ class Exposure(SimpleNamespace):
     """The runtime's own words, in which no start has had a say."""
     expose: list[str]
     has_daemon: bool
-    is_of_team: bool = False
+    home: str = ""
+    """The agent's HOME."""
+    kernels: "tuple[str, tuple[str, ...]]" = "", ()
+    """The server's cache folder, and those of KERNELS that lie in it."""
 
 
 class LaunchSpec(SimpleNamespace):

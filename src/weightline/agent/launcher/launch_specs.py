@@ -141,7 +141,8 @@ class Allotment(NamedTuple):
     head_port: int = 0
     probe_address: str = ""
     reading: Reading = Reading()
-    is_of_team: bool = False
+    kernels: tuple[str, ...] = ()
+    """Those of KERNELS that it keeps in its cache folder."""
 
 
 class LaunchSpecBuilder:
@@ -268,7 +269,8 @@ class LaunchSpecBuilder:
             named=runtime.own_words,
             expose=[*runtime.expose],
             has_daemon=daemon is not None,
-            is_of_team=given.is_of_team,
+            home=os.environ.get("HOME", ""),
+            kernels=(given.cache_dir or "", given.kernels),
         )
         launch_spec = LaunchSpec(
             adoption=json.encode(launched),

@@ -7,7 +7,6 @@ from weightline.agent.launcher.keeper_record import Exposure
 from weightline.agent.launcher.machine_tree import MachineTree, read
 from weightline.agent.launcher.named_paths import library_folders, named_in, relative_in
 from weightline.agent.launcher.system_paths import (
-    CACHES,
     CODE_FOLDERS,
     CONTAINER_CLIENTS,
     DAEMON_CLIENTS,
@@ -56,9 +55,8 @@ class Needs:
         """Each relative path, with the folder and depth of its script. They wait for all named folders."""
 
     def gather(self, exposure: Exposure) -> None:
-        self._show_matches(*SYSTEM.split(), *(() if exposure.is_of_team else CACHES.split()))
-        self._allowed.exposed.update(self._show_matches(*exposure.expose))
-        for path in self._show_matches(*READ_ONLY.split(), *(FETCHED.split() if exposure.is_of_team else ())):
+        self._show_matches(*SYSTEM.split(), *exposure.expose)
+        for path in self._show_matches(*READ_ONLY.split(), *FETCHED.split()):
             if not self._allowed.is_read_only(path):
                 self._allowed.protect(path)
         for path in self._own_folders:
@@ -183,7 +181,8 @@ class Needs:
             self._allowed.permit(own)
         if not _is_program_folder(folder) or prefix == "/":
             return
-        for part in ("lib", "lib64", "libexec", "share") if prefix == self._tree.home else ("",):
+        is_shared = prefix == self._tree.home or self._allowed.is_mixed(prefix)
+        for part in ("lib", "lib64", "libexec", "include", "share") if is_shared else ("",):
             self._allowed.show(f"{prefix}/{part}")
         for part in CODE_FOLDERS:
             self._allowed.protect(f"{prefix}/{part}")

@@ -1,6 +1,8 @@
 """Looks after a server's cache folder from its launch to its end, and reports the folders that are filled."""
 
 import asyncio
+import logging
+import os
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from pathlib import Path
@@ -8,13 +10,16 @@ from pathlib import Path
 from weightline.agent.launcher.caches import Caches
 from weightline.agent.launcher.keeper_record import Notes
 from weightline.agent.launcher.launch_specs import Launched, mount_of
-from weightline.agent.launcher.runtimes import Runtime, RuntimesWatcher
+from weightline.agent.launcher.runtimes import BUILT_IN, Runtime, RuntimesWatcher
 from weightline.agent.launcher.server_loads import ServerLoads
 from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S
+from weightline.agent.launcher.system_paths import KERNELS
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import CACHE, Start
+
+log = logging.getLogger(__name__)
 
 
 class ServerCaches:
@@ -26,8 +31,23 @@ class ServerCaches:
         self._watcher = watcher
         self._emit = emit
 
-    async def prepare(self, start: Start, name: str, runtime: Runtime, held: ExitStack) -> str:
-        """Returns the folder. Raises WeightlineError or OSError."""
+    async def prepare(
+        self, start: Start, team: str, name: str, runtime: Runtime, held: ExitStack
+    ) -> tuple[str | None, tuple[str, ...]]:
+        """Returns any folder, and which of KERNELS it stands for. Raises WeightlineError or OSError."""
+        has_agents_home = not (name in BUILT_IN or runtime.daemon or "HOME" in runtime.env)
+        kernels = await in_thread("home", _kernels_in_home) if has_agents_home else ()
+        is_asked_for = "cache_dir" in runtime.placeholders
+        try:
+            if is_asked_for or kernels:
+                return await self._prepare(start, team, name, runtime, held), kernels
+        except (WeightlineError, OSError) as error:
+            if is_asked_for:
+                raise
+            log.warning("the kernels that %s compiles will not last: %s", start.name, error)
+        return None, ()
+
+    async def _prepare(self, start: Start, team: str, name: str, runtime: Runtime, held: ExitStack) -> str:
         if self._caches.root.is_relative_to(self._root):
             raise WeightlineError(
                 Code.BAD_CONFIG, "set the agent's `cache_dir` to a folder outside its `dir`"
@@ -38,7 +58,7 @@ class ServerCaches:
         timer = asyncio.get_running_loop().call_later(EXPLAIN_AFTER_S, self._emit, trouble)
         try:
             async with asyncio.timeout(runtime.ready_timeout_s):
-                return await self._make(start, name, runtime, held)
+                return await self._make(start, team, name, runtime, held)
         except TimeoutError:
             raise WeightlineError.of(slow) from None
         finally:
@@ -74,14 +94,19 @@ class ServerCaches:
         heirs = [name for name, runtime in self._watcher.runtimes.items() if runtime.inherit_cache]
         self._emit(events.CachesFound(await in_thread("cache", self._caches.filled, heirs)))
 
-    async def _make(self, start: Start, name: str, runtime: Runtime, held: ExitStack) -> str:
+    async def _make(self, start: Start, team: str, name: str, runtime: Runtime, held: ExitStack) -> str:
         filling = start.spec.with_versions.get(CACHE)
-        own = self._caches.folder(name, start.spec.version, filling)
+        own = self._caches.folder(name, start.spec.version, filling, team)
         contents = mount_of(self._root, filling)[1] if filling else None
         earlier = start.cache_from if runtime.inherit_cache else None
-        ancestor = earlier and self._caches.folder(name, earlier, filling)
+        ancestor = earlier and self._caches.folder(name, earlier, filling, team)
         held.callback(self._caches.release, start.name)
         return await self._caches.prepare(start.name, own, start.spec.version, ancestor, contents)
+
+
+def _kernels_in_home() -> tuple[str, ...]:
+    home = os.environ.get("HOME")
+    return tuple(name for name in KERNELS.split() if home and os.path.isdir(f"{home}/{name}"))
 
 
 def _is_settled(notes: Notes) -> bool:

@@ -59,6 +59,7 @@ class _Preparation:
     held: ExitStack = field(default_factory=ExitStack)
     addresses: ports.Addresses = field(default=ports.Addresses("", ""))
     cache: str | None = None
+    kernels: tuple[str, ...] = ()
 
 
 class Servers:
@@ -407,8 +408,10 @@ class Servers:
                 return _OPEN_WITHOUT_WEIGHTS
             if "host" in runtime.placeholders or any(hook.http for hook in runtime.hooks.values()):
                 preparation.addresses = await self._host.addresses()
-            if "cache_dir" in runtime.placeholders:
-                preparation.cache = await self._caches.prepare(start, name, runtime, preparation.held)
+            team = team_of(start, self._teams())
+            preparation.cache, preparation.kernels = await self._caches.prepare(
+                start, team, name, runtime, preparation.held
+            )
         except (WeightlineError, OSError) as error:
             return _cannot_launch(error)
         return None
@@ -460,7 +463,7 @@ class Servers:
                 else 0,
                 prepared.addresses.probe or self._config.host,
                 runtime.reading(self.can_hold_reads),
-                bool(team_of(start, self._teams())),
+                prepared.kernels,
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
             if name in PIN_RUNTIMES:

@@ -10,7 +10,8 @@ READ_ONLY = (
     "/etc/os-release /etc/lsb-release /etc/debian_version /etc/machine-id /etc/localtime "
     "/etc/timezone /etc/locale.alias "
     # Users.
-    "/etc/passwd /etc/group /etc/nsswitch.conf /etc/login.defs /etc/shells /etc/pam.d /etc/security "
+    "/etc/passwd /etc/group /etc/nsswitch.conf /etc/login.defs /etc/shells /etc/pam.d "
+    "/etc/security/*.conf /etc/security/*.d "
     # Names.
     "/etc/hosts /etc/hostname /etc/host.conf /etc/resolv.conf /etc/gai.conf /etc/services /etc/protocols "
     # Certificates, but no private keys.
@@ -30,28 +31,29 @@ SYSTEM = (
     # Accelerators, their networks and their drivers' files.
     "/dev/nvidia* /dev/dri /dev/kfd /dev/dxg /dev/accel* /dev/neuron* /dev/tenstorrent /dev/davinci* "
     "/dev/vfio /dev/infiniband /dev/gdrdrv /dev/cxi* /dev/knem /dev/xpmem /dev/shm/cuda.shm.* "
-    "/run/nvidia* /tmp/nvidia-mps /etc/nvidia* /etc/nccl.conf /etc/cufile.json /etc/libibverbs.d /etc/rdma "
+    "/run/nvidia* /tmp/nvidia-mps /etc/nvidia-* /etc/nvidia/nvidia-* /etc/nccl.conf /etc/cufile.json "
+    "/etc/libibverbs.d /etc/rdma "
     "/etc/OpenCL /etc/vulkan /etc/glvnd /opt/rocm* /opt/amdgpu /opt/amazon /opt/aws/neuron "
     "/opt/cuda /dev/char /etc/ucx /etc/openmpi ~/.nccl.conf"
 )
-CACHES = (
-    # Where libraries keep the models and code that they have fetched, and their compiled kernels.
-    "~/.cache/huggingface ~/.cache/torch* ~/.cache/vllm ~/.cache/sglang ~/.cache/flashinfer "
-    "~/.cache/llama.cpp ~/.triton ~/.nv ~/nltk_data "
-    "~/.local/share/uv/python ~/.local/share/uv/tools ~/.cache/uv"
-)
 FETCHED = (
     "~/.cache/huggingface/hub/models--* ~/.cache/huggingface/hub/datasets--* "
-    "~/.cache/huggingface/token ~/.cache/torch/hub/checkpoints/* "
-    "~/.cache/llama.cpp/* ~/nltk_data/*/* ~/.local/share/uv/python/cpython-*"
+    "~/.cache/torch/hub/checkpoints/* ~/.cache/llama.cpp/* ~/nltk_data/*/* "
+    "~/.local/share/uv/python/cpython-*"
 )
-"""All that a team's server sees of the CACHES. It can add to them only in its private HOME."""
+"""All that a server sees of the caches in HOME. It can add to them only in its private HOME."""
+KERNELS = (
+    ".triton .nv .cache/vllm .cache/sglang .cache/flashinfer .cache/torch_extensions .cache/torch/kernels"
+)
+"""Where HOME has one of these, a server gets a lasting one of its own, in its cache folder."""
+MIXED = ".cache .cache/huggingface .cargo .config .local .local/share .local/state"
+"""In HOME. Many programs keep their keys in these, so only `expose` shows one whole."""
 MODELS_CODE = ".cache/huggingface/modules"
 """In HOME. A model's own code is copied there under its folder's name, so it is not shared unasked."""
 CODE_FOLDERS = ("bin", "sbin", "condabin", "libexec", "lib", "lib64")
 """The parts of an installation that are read-only."""
-HOME_CACHES = (".cache", ".triton", ".nv")
-"""Libraries fail if they cannot make these, so a frozen HOME that lacks one gets a private one."""
+HOME_CACHES = (".cache", ".cache/huggingface", ".cache/huggingface/hub", ".cache/torch", ".triton", ".nv")
+"""Libraries fail if they cannot write in these, so each that is not shown is private, wherever it leads."""
 LINKS = ("/var/run", "/etc/mtab")
 """These are kept as links, and show nothing by themselves. Docker's and NVIDIA's clients look in /var/run."""
 SYSTEM_PREFIXES = ("/usr", "/usr/local", "~/.local")

@@ -12,7 +12,14 @@ import stat
 from weightline.agent import kernel
 from weightline.agent.launcher import mounting, wrappers
 from weightline.agent.launcher.allow_list import TEMPORARY, AllowList
-from weightline.agent.launcher.keeper_record import MODELS, SCRATCH, SERVER_HOME, SHARED_MEMORY, Exposure
+from weightline.agent.launcher.keeper_record import (
+    MODELS,
+    OWN_CACHE,
+    SCRATCH,
+    SERVER_HOME,
+    SHARED_MEMORY,
+    Exposure,
+)
 from weightline.agent.launcher.mount_table import COVER, mounts, within
 from weightline.agent.launcher.mounting import BIND, NODEV, NOEXEC, NOSUID, REC, SHARED, mount
 from weightline.agent.launcher.system_paths import HOME_CACHES, MODELS_CODE
@@ -59,11 +66,16 @@ class Builder:
         folders = {allowed.real(path) for path in usual if path.startswith("/")}
         # These are exposed, so a new file there must be refused, or it would be lost with the server.
         frozen = allowed.narrowed - {*map(allowed.real, TEMPORARY)}
-        if home.startswith("/") and (home := allowed.real(home)) in frozen:
-            folders |= {path for name in HOME_CACHES if not os.path.lexists(path := f"{home}/{name}")}
+        self._kernels: dict[str, str] = {}
+        """The links that lead into the server's cache folder."""
+        if home.startswith("/"):
+            home = allowed.real(home)
+            caches = (allowed.real(f"{home}/{name}") for name in HOME_CACHES)
+            folders |= {path for path in caches if os.path.dirname(path) in frozen or not within(path, home)}
+            self._keep_kernels(home, *exposure.kernels)
         self._private = {
             path
-            for path in folders - frozen
+            for path in folders - frozen - self._kernels.keys()
             if not (allowed.shows(path) or allowed.hides(path) or within(SERVER_HOME, path))
             and not (within(path, SERVER_HOME) or within(path, "/proc"))
         }
@@ -71,6 +83,22 @@ class Builder:
             self._private.add(code)
         self._made = {""}
         self._sealed = ["/"]
+
+    def _keep_kernels(self, home: str, cache: str, names: tuple[str, ...]) -> None:
+        """By links, since a mount would follow one that an earlier server had left in that folder."""
+        allowed = self._allowed
+        for name in names:
+            path, part = allowed.real(f"{home}/{name}"), name.replace("/", "-")
+            if allowed.hides(path) or allowed.shows(path) or any(within(p, path) for p in allowed.shown):
+                continue
+            self._kernels[path] = f"{OWN_CACHE}/{part}"
+            mask = os.umask(0)  # The server may give up root.
+            try:
+                os.mkdir(f"{cache}/{part}")
+            except FileExistsError:
+                continue
+            finally:
+                os.umask(mask)
 
     def build(self) -> Upkeep:
         allowed = self._allowed
@@ -81,7 +109,7 @@ class Builder:
         self._mount_empty(SERVER_HOME, "home")
         self._make_folder(MODELS)
         mount("devpts", self._make_folder("/dev/pts"), "devpts", NOSUID | NOEXEC, "newinstance,ptmxmode=666")
-        links = allowed.links | _DEVICE_LINKS
+        links = allowed.links | self._kernels | _DEVICE_LINKS
         turns = {
             path
             for path in (*allowed.writable, *allowed.exposed)
@@ -123,6 +151,8 @@ class Builder:
             self._make_folder(parent := os.path.dirname(path))
             if not self._allowed.shows(parent) or self._allowed.hides(parent):
                 os.mkdir(STAGE + path, 0o755)
+                if any(within(path, private) for private in self._private):
+                    os.chmod(STAGE + path, 0o1777)  # A server that gives up root still writes there.
             self._made.add(path)
         return STAGE + path
 
