@@ -88,7 +88,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [agent-threads](agent-threads.md) | An agent's threads and memory | Its reading of the origin, by origin-reader |
 | [giving-up-private-copies](giving-up-private-copies.md) | Freeing a server's private files without taking them from it | |
 | [who-is-shielded](who-is-shielded.md) | Which readers may start before the disk is read | |
-| [caches-stay-shared](caches-stay-shared.md) | Why private caches for servers were taken back | |
+| [caches-stay-shared](caches-stay-shared.md) | Which caches servers share, and why overlays were taken back | |
 | [proving-what-vllm-loads](proving-what-vllm-loads.md) | Checking a reload or an adapter inside vLLM | |
 
 ## Kubernetes
