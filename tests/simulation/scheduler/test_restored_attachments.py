@@ -86,6 +86,12 @@ def as_of_the_last_release(fleet: Restores) -> list:
     return [replace(each, revision=()) if each == fleet.chat else each for each in fleet.back_up()]
 
 
+def give_no_ids(patch: pytest.MonkeyPatch) -> None:
+    """Deployments are then stored as 0.7.0 stored them."""
+    first = desired._first
+    patch.setattr(desired, "_first", lambda *given: replace(first(*given), id=()))
+
+
 def hooks(fleet: Restores) -> int:
     return sum(len(agent.hooks) for agent in fleet.agents.values())
 
@@ -237,7 +243,7 @@ def test_a_running_namesake_keeps_its_own_and_gets_none_of_the_backups(
 ):
     with monkeypatch.context() as patch:
         if not has_ids:
-            patch.setattr(desired, "new_id", lambda _: ())
+            give_no_ids(patch)
         fleet = serving(old_agents)
         attach(fleet, "sql:1")
         backup = fleet.back_up() if has_ids else as_of_the_last_release(fleet)
@@ -256,7 +262,7 @@ def test_a_running_namesake_keeps_its_own_and_gets_none_of_the_backups(
 
 
 def test_a_silent_machines_record_does_not_give_one_to_a_namesake(old_agents, monkeypatch):
-    monkeypatch.setattr(desired, "new_id", lambda _: ())
+    give_no_ids(monkeypatch)
     fleet = Restores(old_agents=old_agents)
     fleet.change(version="a:1", replicas=1, drain_s=0)
     attach(fleet, "sql:1")
@@ -272,7 +278,7 @@ def test_a_silent_machines_record_does_not_give_one_to_a_namesake(old_agents, mo
 
 
 def test_a_roll_since_the_upgrade_puts_none_in_doubt(old_agents, monkeypatch):
-    monkeypatch.setattr(desired, "new_id", lambda _: ())
+    give_no_ids(monkeypatch)
     fleet = serving(old_agents)
     attach(fleet, "sql:1", 1)
     backup = fleet.back_up()
