@@ -334,6 +334,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [dead_driver_holds_nothing_back](bugs/dead_driver_holds_nothing_back.md) | A container restarted unchecked while the CSI driver was down |
 | [dead_gateway_stalls_other_sites](bugs/dead_gateway_stalls_other_sites.md) | A gateway that died during a fetch was never replaced |
 | [dead_mount_stalls_every_launch](bugs/dead_mount_stalls_every_launch.md) | A dead mount inside a hidden folder stalled every launch |
+| [dead_plain_start_is_running_with_no_reason](bugs/dead_plain_start_is_running_with_no_reason.md) | After a power cut, a dead server outside a deployment was shown as well |
 | [dead_server_is_running_with_no_reason](bugs/dead_server_is_running_with_no_reason.md) | After a power cut, a dead server was shown as `running` with no reason |
 | [dead_trial_replica_counts_as_lasting](bugs/dead_trial_replica_counts_as_lasting.md) | A trial's replica that had ended unseen counted as having lasted |
 | [deaf_standby_loses_the_fleet](bugs/deaf_standby_loses_the_fleet.md) | A standby that could not hear some machines declared them dead |
@@ -891,6 +892,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [roll_to_a_lost_version_stops_replicas_for_ever](bugs/roll_to_a_lost_version_stops_replicas_for_ever.md) | A roll to a lost version kept restarting good replicas |
 | [roll_to_groups_misses_the_stops_that_make_room](bugs/roll_to_groups_misses_the_stops_that_make_room.md) | A roll to groups missed the stops that would have made room |
 | [roll_trades_a_sound_gpu_for_a_broken_machine](bugs/roll_trades_a_sound_gpu_for_a_broken_machine.md) | A roll gave up a sound GPU for room on a broken machine |
+| [rollback_forgets_that_gpus_were_given](bugs/rollback_forgets_that_gpus_were_given.md) | A rollback forgot that GPUs had been given |
 | [rollback_reaches_another_teams_version](bugs/rollback_reaches_another_teams_version.md) | A team's `rollback` started another team's version |
 | [rollback_skips_the_release_that_served](bugs/rollback_skips_the_release_that_served.md) | `rollback` went back two releases if the deployment was short of its count |
 | [rolled_back_cache_is_inherited_later](bugs/rolled_back_cache_is_inherited_later.md) | A rolled-back release's cache was inherited ten releases later |
@@ -1016,6 +1018,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [stop_by_version_passes_over_lost_starts](bugs/stop_by_version_passes_over_lost_starts.md) | A stop by version passed over lost starts of `--anywhere` |
 | [stop_of_a_lost_anywhere_start_stops_nothing](bugs/stop_of_a_lost_anywhere_start_stops_nothing.md) | A stop of a lost start of `anywhere` stopped nothing |
 | [stop_that_meets_a_death_is_undone](bugs/stop_that_meets_a_death_is_undone.md) | A stop that met its machine's death was undone by an adoption |
+| [stop_wait_misjudges_a_lost_server_elsewhere](bugs/stop_wait_misjudges_a_lost_server_elsewhere.md) | A stop's wait was wrong about a lost server in another site |
 | [stop_wait_passes_over_a_lost_server](bugs/stop_wait_passes_over_a_lost_server.md) | A stop's wait was wrong about lost servers, in both ways |
 | [stop_wait_succeeds_while_a_lost_server_runs](bugs/stop_wait_succeeds_while_a_lost_server_runs.md) | `stop --wait` succeeded while a lost server ran |
 | [stopped_anywhere_start_moves](bugs/stopped_anywhere_start_moves.md) | A start of `anywhere` changed its machine after it was `stopping` |

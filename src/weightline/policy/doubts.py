@@ -14,7 +14,7 @@ UNREPORTED = Reason(Code.MACHINE_SILENT, "its machine has not reported it since 
 
 
 class Doubts:
-    """When the catalog opens, each replica is in doubt until its machines say that it serves.
+    """When the catalog opens, each replica, in a deployment or not, is in doubt until it is reported.
 
     Each controller keeps its own. A commit would come too late for the first answers, and would make the
     scheduler take a restart of the controllers for a loss of the fleet. `now` is a monotonic clock.
@@ -28,9 +28,14 @@ class Doubts:
         self._telemetry = telemetry
         self._committed_at = 0.0
 
+    @property
+    def of_deployments(self) -> set[str]:
+        starts = filter(None, map(self._state.starts.get, self.replicas))
+        return {each.name for each in starts if each.deployment}
+
     def opened(self, now: float) -> None:
         self._committed_at, self.expected_by = now, now + FAILOVER_S
-        replicas = (each for starts in self._state.starts_of_deployment.values() for each in starts.values())
+        replicas = (each for each in self._state.starts.values() if not each.member)
         self.replicas = {each.name for each in replicas if each.is_serving and not self._is_reported(each)}
 
     def answered(self, now: float) -> None:

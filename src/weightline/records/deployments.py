@@ -44,16 +44,6 @@ class RollLimits(Data):
             raise WeightlineError(Code.BAD_REQUEST, message)
 
 
-class Release(Data):
-    """One that a deployment has had."""
-
-    spec: StartSpec
-    set_at: float | None
-    """None if it was set before such times were kept."""
-    served: bool
-    """It came to serve, and was not fallen back from."""
-
-
 class Given(Data):
     """What a deployment's writes have given, where its `spec` cannot show that."""
 
@@ -66,6 +56,18 @@ class Given(Data):
     @classmethod
     def in_spec(cls, spec: StartSpec) -> "Given":
         return cls(spec.gpus is not None, spec.machines is not None, spec.same)
+
+
+class Release(Data):
+    """One that a deployment has had."""
+
+    spec: StartSpec
+    set_at: float | None
+    """None if it was set before such times were kept."""
+    served: bool
+    """It came to serve, and was not fallen back from."""
+    given: Given | None = None
+    """None if it was left before this was kept."""
 
 
 class Desired(Data):

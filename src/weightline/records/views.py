@@ -160,7 +160,10 @@ class StartView(View):
     attachments: dict[str, AttachedView] = {}
     team: str | None = None
     may_still_run: bool | UnsetType = UNSET
-    """For a `lost` start: false once its machine has shown that the server has gone, or is forgotten."""
+    """For a `lost` start: false once its machine has shown that the server has gone, or is forgotten.
+
+    One in another site counts as true while that site cannot be asked.
+    """
 
 
 class StartsBody(Body):

@@ -40,6 +40,8 @@ class News(Data):
     generation: int
     revision: int
     starts: tuple[StartView, ...]
+    unreported: tuple[str, ...] = ()
+    """Those that are in doubt after an outage. No news says when that ends, so it is never committed."""
 
 
 class Watch(Data):

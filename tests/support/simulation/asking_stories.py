@@ -154,6 +154,37 @@ async def a_lost_start_is_stopped_once_its_site_has_joined_again(world: SharedNa
 
 
 @story
+async def a_lost_server_elsewhere_may_still_run_until_its_site_says_otherwise(world: SharedNames) -> None:
+    async def may_still_run() -> object:
+        return (await _read(a, ids))[0].may_still_run
+
+    a, b = await _sites(world, "ab")
+    assert await _states(a, ids := await _ask(a, 1, "b")) == ["running"]
+    world.fleet.network.kill(b.machines[0].process, with_goodbye=False)
+    await b.command(commands.DeclareDead(("m0",)))
+    assert await _states(a, ids) == ["lost"] and await may_still_run() is True
+    b.machines[0].lose_power()
+    b.machines[0].boot()
+    assert await _states(a, ids) == ["lost"] and await may_still_run() is False
+    world.fleet.cut("b")
+    assert await may_still_run() is True
+
+
+@story
+async def after_a_power_cut_elsewhere_no_read_shows_a_dead_server_as_well(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    assert await _states(a, ids := await _ask(a, 1, "b")) == ["running"]
+    b.kill()
+    world.fleet.network.kill(b.machines[0].process, with_goodbye=False)
+    await asyncio.sleep(12)
+    for controller in b.controllers:
+        controller.boot()
+    for _ in range(200):
+        await asyncio.sleep(0.1)
+        assert (await _read(a, ids))[0].reason
+
+
+@story
 async def a_stop_by_version_reaches_its_lost_starts_too(world: SharedNames) -> None:
     a, b = await _sites(world, "ab")
     await _save(world, a, "m:2")

@@ -96,8 +96,11 @@ def test_after_a_power_cut_no_read_shows_a_dead_replica_as_well(up):
     with cluster.client() as client:
         client.scale("chat", "m:1", 1)
         (first,) = eventually(lambda: client.endpoints("chat"))
+        (plain,) = client.start("m:1", 1)
+        eventually(lambda: client.get_start(plain.id).state == "running")
     cluster.fault("kill", "c0", "m0")
     cluster.fault("restart", "c0")
     with cluster.client() as client, ThreadPoolExecutor() as pool:
-        listed = pool.submit(lambda: next(each for each in client.starts() if each.id == first.id))
-        assert client.get_start(first.id).reason and listed.result().reason
+        listed, read = pool.submit(lambda: list(client.starts())), pool.submit(client.get_start, plain.id)
+        assert client.get_start(first.id).reason and read.result().reason
+        assert [bool(each.reason) for each in listed.result()] == [True, True]

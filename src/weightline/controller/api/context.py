@@ -100,7 +100,7 @@ class Api:
     async def catch_up_with_replicas(self) -> None:
         """Just after an outage, it also gives machines a moment to say which replicas still serve."""
         await self.catch_up()
-        await self.await_reports_of(self.render.doubts.replicas)
+        await self.await_reports_of(self.render.doubts.of_deployments)
 
     async def await_reports_of(self, replicas: set[str]) -> None:
         """It does not wait for a machine that must first enrol again."""

@@ -143,7 +143,7 @@ async def _page(
 async def _catch_up(api: Api, only: str | None) -> None:
     await api.catch_up_with_replicas()
     _refuse_if_unknowable(api, only)
-    if api.render.doubts.replicas and api.core.telemetry.deaf:
+    if api.core.telemetry.deaf and api.render.doubts.of_deployments:
         raise WeightlineError.of(DEAF)
 
 

@@ -101,13 +101,19 @@ class Renderer:
             next_version=start.next_version if start.reload else None,
             reloaded_at=start.reloaded.at if start.reloaded else None,
             team=(team_of(start, self._state.teams) if self._state.teams else start.spec.team) or None,
-            may_still_run=self._may_still_run(start)
-            if start.state is State.LOST and start.machines
-            else UNSET,
+            may_still_run=self._may_still_run(start) if start.state is State.LOST else UNSET,
         )
 
     def _may_still_run(self, lost: Start) -> bool:
         """Also if it was adopted, and so runs under another id."""
+        if lost.site:
+            return not lost.shown or _decode_view(lost.shown).may_still_run is not False
+        if not lost.machines:
+            # A restore has lost its record, so it may be on any machine that has not been heard since.
+            return any(
+                each.uncounted or any(server.startswith(lost.name) for server in each.lost)
+                for each in self._state.machines.values()
+            )
         for rank, name in enumerate(lost.machines):
             server = member_id(lost.server_id, rank) if lost.group else lost.server_id
             machine, live = self._state.machines.get(name), self._state.starts_on.get(name, {}).values()
@@ -128,7 +134,7 @@ class Renderer:
             site=start.site,
             deployment=None,
             owner=None,
-            may_still_run=UNSET,
+            may_still_run=self._may_still_run(start) if start.state is State.LOST else UNSET,
             team=team_of(start, self._state.teams) or None,
             **({"endpoint": None, "progress": None, "ended_at": start.ended_at} if start.ended_at else {}),
         )

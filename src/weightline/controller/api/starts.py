@@ -125,7 +125,7 @@ async def explain_start(api: Api, id: str) -> views.Explanation:
     members = await api.read_records([each.name for each in start.new_members()]) if start.group else []
     decisions = tuple(f"rank {each.rank}: {why}" for each in members for why in each.decisions)
     decisions = (*(decisions or start.decisions), *_deadlines_of(api, start))
-    return views.Explanation(api.render.start(start), decisions, seconds, tuple(others), start.delays)
+    return views.Explanation(api.render.endpoint(start), decisions, seconds, tuple(others), start.delays)
 
 
 def _deadlines_of(api: Api, start: Start) -> list[str]:

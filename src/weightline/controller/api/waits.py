@@ -89,7 +89,7 @@ async def search_starts(api: Api, query: SearchQuery, viewer: Viewer = WHOLE_FLE
     key = viewer.team, query.search, query.show, query.before, query.window_s
     ids = await api.shared.get(key, lambda: search(api, viewer, query), MAX_AGE_S)
     starts = await api.remotes.up_to_date(await api.read_starts(ids[:PAGE_ROWS]))
-    return FoundStarts(api.core.now(), list(map(api.render.start, starts)), len(ids) > PAGE_ROWS)
+    return FoundStarts(api.core.now(), list(map(api.render.endpoint, starts)), len(ids) > PAGE_ROWS)
 
 
 async def _scan(

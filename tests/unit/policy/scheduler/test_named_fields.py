@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.support.policy.deployments import change, chat, deployed
+from tests.support.policy.deployments import change, chat, deployed, move
 from tests.support.policy.queueing import QueueFleet
 from tests.support.policy.scheduling import manifest
 from weightline.records import commands
@@ -34,6 +34,18 @@ def test_only_what_was_never_given_follows_a_versions_default(given, is_put):
             "gpus": gpus,
             "machines": machines,
         } | given
+
+
+@pytest.mark.parametrize("given", [{"gpus": 1}, {"machines": 1}, {}])
+def test_a_rollback_goes_back_to_what_had_been_given(given):
+    fleet = with_a_large_version()
+    fleet.scale(StartSpec("a:1", **given), 1)
+    fleet.run(5)
+    change(fleet, gpus=2, machines=3)
+    assert move(fleet, "rollback") is None
+    change(fleet, version="large:1")
+    spec = chat(fleet).spec
+    assert {"gpus": spec.gpus, "machines": spec.machines or 1} == {"gpus": 4, "machines": 2} | given
 
 
 def test_one_rack_is_remembered_while_a_replica_has_one_machine():

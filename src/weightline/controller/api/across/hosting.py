@@ -144,7 +144,10 @@ class Hosting:
     async def _news(self, ids: Sequence[str], taken: Mapping[str, str]) -> News:
         await self._own.bury_lost(taken)
         generation, revision = self._catalog.generation, self._catalog.revision
-        return News(generation, revision, tuple(map(self._own.render.start, await self._own.read(ids))))
+        render = self._own.render
+        starts = tuple(map(render.start, await self._own.read(ids)))
+        render.doubts.answered(self._core.monotonic())
+        return News(generation, revision, starts, tuple(render.doubts.replicas.intersection(ids)))
 
     async def _watch(self, sender: Site, watch: shares.Watch) -> shares.Changes:
         session, catalog = self._sessions.get(sender.name), self._catalog

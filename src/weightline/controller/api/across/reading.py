@@ -9,10 +9,11 @@ from msgspec.structs import replace
 
 from weightline.controller.api.across.hearing import hear
 from weightline.controller.api.across.own_site import OwnSite
+from weightline.policy.doubts import UNREPORTED
 from weightline.records.anywhere import SITE_UNREACHABLE, Dealings, asker_of
 from weightline.records.commands import NoteDealings
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.records.starts import Start, State
+from weightline.records.starts import ENDED_STATES, Start, State
 from weightline.records.views import StartView
 from weightline.sites import shares
 
@@ -24,12 +25,17 @@ class RemoteReads:
         self._own, self._core, self._state = own, own.core, own.core.catalog.state
 
     async def up_to_date(self, starts: list[Start]) -> list[Start]:
-        """Asks their sites, which may have shown a later state, and which alone know of progress."""
+        """Asks their sites, which may have shown a later state, and which alone know of progress.
+
+        Only they can tell, too, that a lost server has gone.
+        """
         asked: defaultdict[str, list[str]] = defaultdict(list)
-        for start in starts if self._state.remote_starts else ():
+        for start in starts if self._state.sites else ():
             remote = self._state.remote_starts.get(start.name)
             if remote and not (remote.declined or _is_out_of_reach(start)):
                 asked[remote.start.site].append(start.name)
+            elif start.state is State.LOST and start.site in self._core.sites.others():
+                asked[start.site].append(start.name)
         if not asked:
             return starts
         views: dict[str, StartView | None] = {}
@@ -47,7 +53,13 @@ class RemoteReads:
             return dict.fromkeys(ids)
         await hear(self._core, site, news, with_details=False)
         known, at = self._state.remote_starts_at[site], (news.generation, news.revision)
-        return {view.id: view for view in news.starts if view.id in known and known[view.id].told_at <= at}
+        mine, unreported = set(ids), set(news.unreported)
+        mine -= {id for id in ids if id in self._state.remote_starts and id not in known}
+        return {
+            view.id: replace(view, reason=view.reason or UNREPORTED) if view.id in unreported else view
+            for view in news.starts
+            if view.id in mine and (view.id not in known or known[view.id].told_at <= at)
+        }
 
     async def site_of(self, id: str, is_needed: bool) -> str | None:
         """The other site that has this start, if any. `is_needed`: this one could not answer for it."""
@@ -92,6 +104,10 @@ class RemoteReads:
 
 
 def _with_details(start: Start, view: StartView | None) -> Start:
+    if view and start.site and view.state in ENDED_STATES and start.state is State.LOST:
+        # It may have been lost only to this site, as when the other was removed for a while.
+        gone = view.state is not State.LOST or view.may_still_run is False
+        return replace(start, shown=msgpack.encode(replace(view, may_still_run=not gone)))
     if start.ended_at or not start.site:
         return start
     if view is None:

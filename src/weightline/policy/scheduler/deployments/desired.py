@@ -10,7 +10,6 @@ from weightline.records.deployments import (
     Deployment,
     DeploymentChanges,
     Desired,
-    Given,
     Release,
 )
 from weightline.records.reasons import Code, WeightlineError
@@ -43,11 +42,9 @@ def merged(cache: SchedulerCache, known: Deployment | None, command: ChangeDeplo
         if (previous := known.previous_release) is None:
             message = f"the deployment {known.name} has no earlier release that has served"
             raise WeightlineError(Code.CONFLICT, message, "no_previous_release")
-        given = Given(
-            known.given.gpus and previous.gpus == known.spec.gpus,
-            known.given.machines and previous.machines == known.spec.machines,
-            known.given.same if previous.same == known.spec.same else previous.same,
-        )
+        its_own = (each.given for each in reversed(known.earlier) if each.spec == previous)
+        same = known.given.same if previous.same == known.spec.same else previous.same
+        given = next(its_own, None) or replace(known.given, same=same)
         return replace(known.desired, spec=previous, canary=None, given=given)
     if command.move == "promote":
         if known.canary is None:
@@ -144,7 +141,7 @@ def _first(cache: SchedulerCache, fresh: Deployment) -> Deployment:
 def _following(cache: SchedulerCache, known: Deployment, fresh: Deployment) -> Deployment:
     """The record of a new release, with what it inherits from the one before."""
     good = _good_release(cache, known)
-    earlier = [*known.history, Release(known.spec, known.released_at, good == known.spec)]
+    earlier = [*known.history, Release(known.spec, known.released_at, good == known.spec, known.given)]
     # The releases that a rollback may go to outlast any number that never served.
     lasting = [index for index, each in enumerate(earlier) if each.served][-2:]
     first = len(earlier) - RELEASES_KEPT
