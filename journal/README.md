@@ -358,6 +358,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [dense_module_without_weights_is_saved](bugs/dense_module_without_weights_is_saved.md) | A Dense module with no weights was saved |
 | [deployment_serves_two_contents_of_one_name](bugs/deployment_serves_two_contents_of_one_name.md) | One deployment served two contents under one name |
 | [deployments_pass_the_queue_limit](bugs/deployments_pass_the_queue_limit.md) | Deployments queued more starts than the limit |
+| [deployments_wait_for_gpus_is_invisible](bugs/deployments_wait_for_gpus_is_invisible.md) | A deployment's wait for GPUs was invisible |
 | [describe_hides_why_a_pod_is_gated](bugs/describe_hides_why_a_pod_is_gated.md) | `kubectl describe` showed no reason for a gated Pod, and a false one after a reboot |
 | [detach_is_undone_by_a_late_machine](bugs/detach_is_undone_by_a_late_machine.md) | After a restore, a late machine undid a detach |
 | [direct_container_joins_an_older_check](bugs/direct_container_joins_an_older_check.md) | A container joined a check that had already passed the rot |

@@ -146,14 +146,14 @@ def _print_slowest(newest_first: Iterable[StartView], json: bool) -> None:
 
 
 def _wait_s(it: StartView, now: float) -> float:
-    return max(0.0, (it.running_at or it.ended_at or now) - it.created_at)
+    return max(0.0, (it.running_at or it.ended_at or now) - (it.wanted_at or it.created_at))
 
 
 def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
     """Tell why a start went where it did, or nowhere, and where its seconds went.
 
-    The steps are `fetching` (or `verifying`, if the machine had the copy), `pinning`, `starting` and
-    `running`.
+    The steps are `waiting` (if its deployment wanted it before it could be made, as for want of GPUs),
+    `fetching` (or `verifying`, if the machine had the copy), `pinning`, `starting` and `running`.
 
     Args:
         id: The start.

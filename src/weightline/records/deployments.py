@@ -147,6 +147,8 @@ class Deployment(Wish, tag="deployment"):
     """How many of those others have been given meanwhile."""
     granted: int | None = None
     """How many replicas its team's quota has let in. None while no quota binds it, or after a restore."""
+    wanted: tuple[tuple[float, int], ...] = ()
+    """Since when it has lacked how many replicas, oldest first."""
 
     failures: int = 0
     """Servers that ended before they had served, since the count was last served in full."""
@@ -278,6 +280,7 @@ class Deployment(Wish, tag="deployment"):
             stale=self.stale or bool(changed_at),
             unknown_since=now,
             granted=None,
+            wanted=(),
         )
 
     @property

@@ -295,6 +295,12 @@ class Start(Data, tag="start"):
     """It was refused to the site that was asked for it, which may have had it run elsewhere."""
     request: str = ""
     """A hash of the key of its request for `anywhere`. Its machine keeps that through any restore."""
+    wanted_at: float | None = None
+    """When its deployment first lacked it, if that was before it could be made."""
+
+    @property
+    def waits_from(self) -> float:
+        return self.wanted_at or self.created_at
 
     @property
     def is_hidden(self) -> bool:
@@ -378,8 +384,10 @@ class Start(Data, tag="start"):
         """How long each step took. A step lasts until the next one that happened."""
         if self.state is State.REFUSED:
             return {}
-        taken, step, began = {}, "fetching" if self.fetched else "verifying", self.created_at
+        first = "fetching" if self.fetched else "verifying"
+        taken, step, began = {}, "waiting" if self.wanted_at else first, self.waits_from
         for following, at in (
+            (first, self.wanted_at and self.created_at),
             ("pinning", self.fetched_at),
             ("starting", self.placed_at),
             ("running", self.running_at),

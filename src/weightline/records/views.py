@@ -159,6 +159,8 @@ class StartView(View):
     """When its server last reloaded."""
     attachments: dict[str, AttachedView] = {}
     team: str | None = None
+    wanted_at: float | None = None
+    """When its deployment first lacked it, if that was before `created_at`. Its wait counts from then."""
     may_still_run: bool | UnsetType = UNSET
     """For a `lost` start: false once its machine has shown that the server has gone, or is forgotten.
 

@@ -159,7 +159,8 @@ async def a_lost_server_elsewhere_may_still_run_until_its_site_says_otherwise(wo
         return (await _read(a, ids))[0].may_still_run
 
     a, b = await _sites(world, "ab")
-    assert await _states(a, ids := await _ask(a, 1, "b")) == ["running"]
+    ids = await _ask(a, 1, "b")
+    assert await _states(a, ids) == ["running"]
     world.fleet.network.kill(b.machines[0].process, with_goodbye=False)
     await b.command(commands.DeclareDead(("m0",)))
     assert await _states(a, ids) == ["lost"] and await may_still_run() is True
@@ -173,7 +174,8 @@ async def a_lost_server_elsewhere_may_still_run_until_its_site_says_otherwise(wo
 @story
 async def after_a_power_cut_elsewhere_no_read_shows_a_dead_server_as_well(world: SharedNames) -> None:
     a, b = await _sites(world, "ab")
-    assert await _states(a, ids := await _ask(a, 1, "b")) == ["running"]
+    ids = await _ask(a, 1, "b")
+    assert await _states(a, ids) == ["running"]
     b.kill()
     world.fleet.network.kill(b.machines[0].process, with_goodbye=False)
     await asyncio.sleep(12)

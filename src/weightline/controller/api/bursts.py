@@ -37,7 +37,7 @@ class Bursts:
         if burst is None or start.created_at > burst.until:
             self._close([burst] if burst else ())
             burst = self._latest[start.version] = Burst(start.version, start.created_at)
-        burst.until = max(burst.until, math.inf if start.wait_s is None else start.created_at + start.wait_s)
+        burst.until = max(burst.until, math.inf if start.wait_s is None else start.waits_from + start.wait_s)
         if start.failed_at:
             burst.failed.append(id)
             burst.last_failure = max(burst.last_failure, (start.failed_at, id))

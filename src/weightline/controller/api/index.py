@@ -73,6 +73,11 @@ class StartSummary(Data):
     """The one that has it, or would if there were a team of that name."""
     further: tuple[str, ...] = ()
     """Its other versions."""
+    wanted_at: float | None = None
+
+    @property
+    def waits_from(self) -> float:
+        return self.wanted_at or self.created_at
 
     def text(self) -> str:
         words = (
@@ -167,13 +172,14 @@ class StartIndex:
             start.reason.code if start.reason else None,
             start.source,
             start.created_at,
-            None if waited_until is None else max(0.0, waited_until - start.created_at),
+            None if waited_until is None else max(0.0, waited_until - start.waits_from),
             start.running_at is not None,
             (start.ended_at or start.created_at) if start.state in UNSERVED else None,
             sys.intern(claimant_of(start)),
             _shared(tuple(map(version_of, further)))
             if (further := start.spec.with_versions.values())
             else (),
+            start.wanted_at,
         )
         if earlier := self._summaries.get(start.name):
             if earlier.state is summary.state and earlier.terms() == summary.terms():

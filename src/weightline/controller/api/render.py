@@ -98,6 +98,7 @@ class Renderer:
             site=start.site or self.site,
             attachments=self.attached.of(start),
             launched_as=start.launched_as,
+            wanted_at=start.wanted_at,
             next_version=start.next_version if start.reload else None,
             reloaded_at=start.reloaded.at if start.reloaded else None,
             team=(team_of(start, self._state.teams) if self._state.teams else start.spec.team) or None,

@@ -11,18 +11,18 @@ from weightline.policy.state import Transition
 from weightline.records.reasons import Code
 from weightline.records.starts import PREEMPTED, CopySource, Start, State
 
-_PHASES = ("fetching", "verifying", "pinning", "starting")
+_PHASES = ("waiting", "fetching", "verifying", "pinning", "starting")
 
 
 WAIT = Waits(
     "weightline_start_wait_seconds",
-    "From a request until its server is ready. The source is memory, disk, peer or origin.",
+    "From when a replica is wanted until its server is ready. The source is memory, disk, peer or origin.",
     "source",
     CopySource,
 )
 PHASES = Waits(
     "weightline_start_phase_seconds",
-    "The parts of a start's wait: fetching, verifying, pinning and starting.",
+    "The parts of a start's wait: waiting for a machine, fetching, verifying, pinning and starting.",
     "phase",
     _PHASES,
 )
@@ -50,7 +50,7 @@ def count(transitions: Iterable[Transition], ended: Iterable[Start], usage: Usag
             and type(old) is Start
             and not (old.running_at or new.member)
         ):
-            WAIT.observe(new.source, wait_s := max(0.0, new.running_at - new.created_at))
+            WAIT.observe(new.source, wait_s := max(0.0, new.running_at - new.waits_from))
             usage.waited(new, wait_s)
             for phase, seconds in new.seconds(new.running_at).items():
                 PHASES.observe(phase, seconds)

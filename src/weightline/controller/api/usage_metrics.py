@@ -23,7 +23,7 @@ class _Labels:
     """The names that have a label of their own, each with its histogram of waits."""
 
     def __init__(self, label: str, most: int) -> None:
-        meaning = f"From a request until its server is ready, by {label}."
+        meaning = f"From when a replica is wanted until its server is ready, by {label}."
         self.waits = Waits(f"weightline_{label}_start_wait_seconds", meaning, label, [OTHER])
         self._most = most
         self._gone_s: dict[str, float] = {}

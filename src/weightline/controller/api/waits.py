@@ -200,7 +200,7 @@ async def _slowest(api: Api, viewer: Viewer, query: SearchQuery) -> list[str]:
     slowest: list[tuple[float, str]] = []
     async for batch in _scan(api, viewer, tuple(State), now - query.window_s):
         slowest += (
-            (now - start.created_at if start.wait_s is None else start.wait_s, id)
+            (now - start.waits_from if start.wait_s is None else start.wait_s, id)
             for id, start in _matching(api, batch, query.search)
         )
         slowest = heapq.nlargest(PAGE_ROWS, slowest)

@@ -40,7 +40,7 @@ def api_over(starts):
         find_starts=find_starts,
         read_starts=read_starts,
         remotes=SimpleNamespace(up_to_date=read_starts),
-        render=SimpleNamespace(start=str),
+        render=SimpleNamespace(endpoint=str),
         catch_up=lambda: asyncio.sleep(0),
         shared=SharedResults(),
         pacer=Pacer(),

@@ -13,7 +13,7 @@ const SOURCES = { memory: "In memory", disk: "On disk", peer: "On a peer", origi
 const GRID = [0.01, 0.1, 1, 10, 60, 600, 3600, 86400, 604800];
 
 const state = (start) => el("span.state", dot(STATE_COLOURS[start.state] ?? "held"), start.state);
-const waited = (start, now) => Math.max(0, (start.running_at ?? start.ended_at ?? now) - start.created_at);
+const waited = (start, now) => Math.max(0, (start.running_at ?? start.ended_at ?? now) - (start.wanted_at ?? start.created_at));
 const holder = ({ owner, deployment }) => (owner ? `Pod ${owner.namespace}/${owner.name}` : deployment && `Deployment ${deployment}`);
 const where = ({ site, machine, members }) => phrases(site, `${machine ?? ""}${members.length ? ` +${members.length - 1}` : ""}`);
 // This console has only its own site's machines.
@@ -107,7 +107,7 @@ export function explanation({ start, decisions, seconds: taken, others, delays }
     el(".item",
       row(link({ view: "fleet", version: start.version }, "shrinks", name(start.version)), state(start)),
       start.reason && el(start.ended_at ? "span.failure" : "span.warning", reasonText(start.reason)),
-      fact("Id", start.id), fact("Team", start.team), fact("For", holder(start)), fact("Requested", clock(start.created_at)),
+      fact("Id", start.id), fact("Team", start.team), fact("For", holder(start)), fact("Requested", clock(start.wanted_at ?? start.created_at)),
       fact("Ended", start.ended_at && clock(start.ended_at)),
       fact("Site", start.site), fact("Machine", machineLink(start.machine, isHere)),
       ...further.map(([title, version]) => fact("With", `${title} = ${version}`)),

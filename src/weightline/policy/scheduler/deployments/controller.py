@@ -6,7 +6,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from weightline.policy.scheduler import deletions
-from weightline.policy.scheduler.deployments import desired, naming, ranking, reloading, restoring
+from weightline.policy.scheduler.deployments import desired, naming, ranking, reloading, restoring, waits
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.failures import without_halt
@@ -202,9 +202,10 @@ class Deployments:
         before, rollout = set(replicas), self._rollout(deployment)
         warmed = rollout.to_warm
         rollout.broken.offer(self._context.spares.take(name), rollout.unfinished)
-        deployment = self._pass_within_quota(rollout, deployment)
+        deployment, lack = self._pass_within_quota(rollout, deployment)
         self._context.attachments.end_pass(name)
         started = [each for each in replicas if each not in before]
+        deployment = waits.after_pass(self._cache, deployment, started, lack)
         if deployment.restored:
             deployment = replace(deployment, guessed=(*deployment.guessed, *started))
         deployment = Room(self._context, deployment).recorded(rollout.waits_for_room, bool(started))
@@ -212,7 +213,8 @@ class Deployments:
         for version in warmed | rollout.to_warm:
             self._warm(name, version, rollout.to_warm.get(version, []))
 
-    def _pass_within_quota(self, rollout: Rollout, deployment: Deployment) -> Deployment:
+    def _pass_within_quota(self, rollout: Rollout, deployment: Deployment) -> tuple[Deployment, int]:
+        """Also returns how many replicas it still lacks."""
         deployment = self._without_unaffordable_fallback(self._with_grant(deployment, deployment))
         count, over_quota = self._quotas.count_for(deployment)
         if over_quota:
@@ -220,9 +222,10 @@ class Deployments:
             self._capped.setdefault(team, {})[deployment.name] = None
         after = rollout.advance(replace(deployment, replicas=count))
         granted = self._quotas.grant_after_pass(after, count)
-        return replace(
+        after = replace(
             after, replicas=deployment.replicas, granted=granted, reason=after.reason or over_quota
         )
+        return after, rollout.lack + deployment.replicas - count
 
     def _without_unaffordable_fallback(self, deployment: Deployment) -> Deployment:
         """Gives up a good release of which not one replica fits the quota, if one of the new release does."""
@@ -395,7 +398,7 @@ class Deployments:
         if start.group and start.placed_at and start.state is not State.STOPPED:
             self._rollout(known).broken.ended(start)
         if has_failed and not start.member:
-            desired.write(self._cache, self._failed(known, start))
+            desired.write(self._cache, waits.after_failure(self._failed(known, start), start))
 
     def _touch(self, start: Start) -> None:
         if start.deployment in self._cache.state.deployments:

@@ -3,6 +3,7 @@
 from msgspec.structs import asdict, replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.deployments import waits
 from weightline.policy.scheduler.versions import refuse_if_retired
 from weightline.records.commands import Asker, ChangeDeployment
 from weightline.records.deployments import (
@@ -151,6 +152,7 @@ def _following(cache: SchedulerCache, known: Deployment, fresh: Deployment) -> D
         previous=None if known.previous in (good, fresh.spec) else known.previous,
         earlier=tuple(each for index, each in enumerate(earlier) if index >= first or index in lasting),
         standing=min(fresh.replicas, _standing(cache, known)),
+        wanted=waits.for_next_release(known, len(_running(cache, known))),
         **{name: getattr(known, name) for name in _OF_EVERY_RELEASE},
     )
 

@@ -110,6 +110,14 @@ class Rollout:
         self.unfinished |= reloading.unfinished
         return self._conclude(refusal, reloading.hindrance() if census.moving else None)
 
+    @property
+    def lack(self) -> int:
+        """How many more replicas the last pass would have started, with room for them and no pause."""
+        census = self._census
+        steps = 0 if self._plan.is_retry else min(census.missing, census.headroom(after_drains=True))
+        short = self._deployment.replicas - len(census.current) - len(census.old)
+        return max(short, max(0, steps) + max(0, self._lacking_stand_ins))
+
     def _take_census(self, deployment: Deployment) -> None:
         context, now_s = self._context, self._cache.working_s
         self._bar_to_retry = self._lasting_refusal(deployment.spec) if deployment.halted else None
