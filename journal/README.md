@@ -484,10 +484,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [group_meets_at_an_earlier_groups_port](bugs/group_meets_at_an_earlier_groups_port.md) | A group could meet at an earlier group's port |
 | [group_preempts_two_groups_where_one_would_do](bugs/group_preempts_two_groups_where_one_would_do.md) | A group preempted two groups where one would do |
 | [groups_stack_on_the_same_machines](bugs/groups_stack_on_the_same_machines.md) | All groups of a deployment went to the same machines |
+| [guest_from_before_its_join_takes_old_tokens](bugs/guest_from_before_its_join_takes_old_tokens.md) | A guest that was restored from before its join took revoked tokens |
 | [guest_hangs_on_an_unreachable_peer](bugs/guest_hangs_on_an_unreachable_peer.md) | In a guest, a holder that peers could not reach stalled their fetches |
 | [guest_hangs_on_one_closed_gateway](bugs/guest_hangs_on_one_closed_gateway.md) | One closed gateway stalled a guest's fetch |
 | [guest_is_never_told_of_a_lost_file](bugs/guest_is_never_told_of_a_lost_file.md) | A guest's start waited five minutes for a file that the origin had lost |
 | [guest_is_not_fed_by_a_site_with_no_gateway](bugs/guest_is_not_fed_by_a_site_with_no_gateway.md) | A guest could not get a version that only a site with no gateway still had |
+| [guest_learns_all_teams_names](bugs/guest_learns_all_teams_names.md) | A guest learnt the names of all teams |
 | [guest_restore_lets_retain_purge](bugs/guest_restore_lets_retain_purge.md) | After a guest's restore, `retain` purged what its servers used |
 | [guest_restore_readmits_a_forgotten_machine](bugs/guest_restore_readmits_a_forgotten_machine.md) | A guest's restore let a forgotten machine in again |
 | [guest_restore_revives_a_revoked_token](bugs/guest_restore_revives_a_revoked_token.md) | A guest's restore revived a revoked token |
@@ -546,6 +548,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [kept_release_is_lost_at_a_reboot](bugs/kept_release_is_lost_at_a_reboot.md) | A version in memory was listed as kept and synced while no disk had it |
 | [keras_shard_missing_is_published](bugs/keras_shard_missing_is_published.md) | Keras' sharded weights were saved with a shard missing |
 | [key_gets_410_within_minutes](bugs/key_gets_410_within_minutes.md) | Another client's refused starts made a key expire |
+| [key_that_a_guest_and_its_asker_have_lost](bugs/key_that_a_guest_and_its_asker_have_lost.md) | A retry of `--anywhere` started a guest's replicas twice |
 | [key_that_two_restores_have_lost](bugs/key_that_two_restores_have_lost.md) | After two sites were restored at once, a retry of `--anywhere` started more replicas |
 | [keys_keep_whole_deployments](bugs/keys_keep_whole_deployments.md) | The key of each deployment write kept the whole deployment |
 | [killed_driver_bars_a_pod_after_a_rollback](bugs/killed_driver_bars_a_pod_after_a_rollback.md) | A Pod that a killed driver was holding stays barred after a rollback to 0.5.0 |
@@ -705,6 +708,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [param_runs_as_code_behind_a_shell_wrapper](bugs/param_runs_as_code_behind_a_shell_wrapper.md) | A param ran as code behind a shell wrapper |
 | [param_runs_as_code_in_a_script](bugs/param_runs_as_code_in_a_script.md) | A param ran as code |
 | [parts_that_fit_are_called_too_large](bugs/parts_that_fit_are_called_too_large.md) | A group whose parts fit was refused with `model_too_large` |
+| [pass_outlives_a_revocation](bugs/pass_outlives_a_revocation.md) | A pass outlived a revocation by two days |
 | [passing_404_is_remembered_as_damage](bugs/passing_404_is_remembered_as_damage.md) | A passing 404 was remembered as wrong bytes |
 | [pause_fails_fetch_as_too_slow](bugs/pause_fails_fetch_as_too_slow.md) | A machine's own pause failed its fetch |
 | [paused_agent_dies_of_late_news](bugs/paused_agent_dies_of_late_news.md) | An agent that was paused while it confirmed an eviction crashed |
@@ -952,6 +956,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [silent_node_without_gpus_blocks_every_quota](bugs/silent_node_without_gpus_blocks_every_quota.md) | After a restore, a silent node with no GPUs stopped every team |
 | [silent_origin_delays_a_failed_publish](bugs/silent_origin_delays_a_failed_publish.md) | A silent origin failed a publish later than promised |
 | [site_evicts_on_unread_custodians](bugs/site_evicts_on_unread_custodians.md) | A site evicted the only sound copy on the word of three unread custodians |
+| [site_is_removed_unheard](bugs/site_is_removed_unheard.md) | `site remove` lost what only that site knew |
 | [site_takeover_lets_retain_purge](bugs/site_takeover_lets_retain_purge.md) | A site's takeover let `retain` purge what it kept and served |
 | [slice_with_status_200_is_blamed_on_the_source](bugs/slice_with_status_200_is_blamed_on_the_source.md) | A slice with the status 200 was blamed on a changed file |
 | [slow_bucket_holds_up_every_verify](bugs/slow_bucket_holds_up_every_verify.md) | A slow bucket held up `verify` of every other version |

@@ -109,14 +109,17 @@ def join(
 
 
 @site.command
-def remove(name: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+def remove(
+    name: str, /, *, force: Flag = False, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
     """Take a site out of the fleet, even one that cannot be reached. Its servers keep running.
 
     Args:
         name: The site.
+        force: Remove it although the fleet cannot learn what only it may know, such as a revocation.
     """
     with Client.from_file(cluster) as client:
-        removed = client.remove_site(name)
+        removed = client.remove_site(name, force=force)
     then = "" if removed.guest else " Withdraw its credentials for the origin too."
     _say(removed, json, f"{name} is removed.{then}")
 

@@ -152,7 +152,7 @@ class Core:
         self.names = SharedNames(
             self.sites, self.origin, self._hearsay, self.recovery.lists_at_origin, self.recovery.secure
         )
-        self.survey = Survey(self.sites, self.recovery.lists_at_origin)
+        self.survey = Survey(self.sites, self._hearsay, self.recovery.lists_at_origin)
         Newcomers(self.sites, self.origin, self._hearsay, self.recovery.saver_ids)
         self.retainer = Retainer(self)
         self.consents = Consents(

@@ -289,11 +289,19 @@ class Recovery:
             await self._submitter.submit(commands.RecallDeployments({}, {}, is_last=True))
 
     async def _take_guests_facts(self) -> Lasting:
-        generation = self._catalog.generation
+        """One that knows of no fleet may have forgotten it, so it waits until it is reminded, or joins."""
+        generation, knows_its_fleet = self._catalog.generation, len(self._catalog.state.sites) > 1
         self.remember(await self._lists.read_as_guest(self._catalog.cluster))
         await self._repeat(self._lost(facts := self.facts))
-        await self._end_wait_for_facts(generation)
+        if knows_its_fleet:
+            await self._end_wait_for_facts(generation)
         return facts
+
+    async def note_guest_at_own_origin(self) -> None:
+        """Otherwise a restore from before its join would take the old list there for the whole truth."""
+        sites = dict(self._catalog.state.sites)
+        if is_guest(sites) and self._config.origin.url != NO_ORIGIN and not self.is_drill:
+            await self._lists.write(self._config.name, Lasting(self._catalog.cluster, sites=sites))
 
     async def _inherited(self) -> set[str]:
         lost = self._catalog.predecessors | self.facts.predecessors
@@ -368,7 +376,7 @@ class Recovery:
         catalog, done = self._catalog, None
         while True:
             await asyncio.sleep(RETRY_S)
-            occasion = catalog.generation, shares_names(self._sites)
+            occasion = catalog.generation, shares_names(self._sites), len(catalog.state.sites) > 1
             if occasion != done and catalog.loaded and self._is_guest:
                 with suppress(WeightlineError):
                     await self._take_guests_facts()
@@ -389,6 +397,7 @@ class Recovery:
             with suppress(WeightlineError, Gone):
                 if self._sites.home.leads and (self._is_guest or not await self._lists.is_as_written()):
                     self._uploading.request()
+                    await self.note_guest_at_own_origin()
 
     def _lost(self, facts: Lasting) -> Iterator[commands.Command]:
         catalog = self._catalog

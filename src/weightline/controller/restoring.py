@@ -48,7 +48,8 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
         )
         facts = facts.merged(lists.get(facts.cluster, Lasting()))
         # A guest's are kept by a trusted site, even if it has an origin of its own.
-        has_read_facts = not (is_guest(facts.sites) or await asyncio.to_thread(_is_a_guests, path))
+        was_guest = any(is_guest(each.sites) for each in (facts, lists.get(info.cluster, facts)))
+        has_read_facts = not (was_guest or await asyncio.to_thread(_is_a_guests, path))
         if drill or take_over:
             for lost in (
                 await neighbours.inherited_by(
@@ -86,7 +87,9 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
     interim = frozenset({facts.cluster} - {cluster, ""})
     facts = replace(facts, cluster=cluster, claimants=facts.claimants | interim)
     facts = facts.merged(lists.get(cluster, Lasting()))
-    is_up_to_date = core.catalog.loaded and not core.catalog.state.deleted_deployments.awaits_facts
+    is_up_to_date = core.catalog.loaded and not (
+        interim or core.catalog.state.deleted_deployments.awaits_facts
+    )
     may_lack_facts = not (has_read_facts or is_up_to_date)
     return RestorePlan(versions, facts.merged(Lasting(predecessors=info.predecessors)), None, may_lack_facts)
 

@@ -85,7 +85,8 @@ class Bucket:
             )
         self._is_object_storage = self._scheme in BUCKET_SCHEMES
         self._network = network
-        self._given_token = token
+        self.given_token = token
+        """Any thread may replace it, for the requests that begin later."""
         self._trouble = trouble
         self._store: ObjectStore | None = None
         self._hedger = Hedger(margin=1.25, least_s=0.1, first_guess_s=0.1)
@@ -338,7 +339,11 @@ class Bucket:
             )
         await self._route()
         patient = time.monotonic() < self._patient_until
-        if self._store is None or patient != self._opened_patient:
+        if (
+            self._store is None
+            or patient != self._opened_patient
+            or self.given_token not in (None, self._token)
+        ):
             self._opened_patient = patient
             self._token, self._authorities = self._read_token(), self._read_authorities()
             self._store = self._connect(self.access.options)
@@ -350,8 +355,8 @@ class Bucket:
         return store
 
     def _read_token(self) -> str | None:
-        if self._given_token or self.access.token_file is None:
-            return self._given_token
+        if self.given_token or self.access.token_file is None:
+            return self.given_token
         return next(iter(tokens_in(self.access.token_file)), None)
 
     def _read_authorities(self) -> bytes | None:

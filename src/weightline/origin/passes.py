@@ -11,8 +11,8 @@ from hashlib import sha256
 from weightline.origin import layout
 from weightline.origin.disk import ObjectFiles
 from weightline.origin.machine_tokens import credential_in, machine_token
-from weightline.records.joining import DAY_S
 
+PERIOD_S = 300
 REMEMBERED_UPLOADS = 100_000
 HINT_BYTES = 32
 """Nothing can check a hint. So the holder that left one is stored after it, and nobody else is given it."""
@@ -41,8 +41,8 @@ def suspension_key(holder: str) -> str:
 
 
 def pass_for(holder: str, expires_at: float | None, write_token: str, now: float) -> str:
-    """It lasts for one to two days, unless the token ends sooner, and is the same for a whole day."""
-    until = (now // DAY_S + 2) * DAY_S
+    """It lasts 10 to 15 minutes, unless the token ends sooner. So it ends even if no revocation arrives."""
+    until = (now // PERIOD_S + 3) * PERIOD_S
     return machine_token(write_token, f"{holder}-{int(min(until, expires_at or until))}")
 
 
@@ -54,11 +54,6 @@ def is_pass(token: str) -> bool:
     return is_of_a_pass(token.partition(".")[2].partition(".")[0])
 
 
-def holder_in(offered: str, write_tokens: Iterable[str], now: float) -> str | None:
-    holder, _, until = (credential_in(offered, write_tokens) or "").partition("-")
-    return holder if until.isdecimal() and now < int(until) else None
-
-
 class PassRights:
     """A pass adds files, and deletes only its own uploads that no record names. Safe across threads."""
 
@@ -67,7 +62,17 @@ class PassRights:
         self._uploader: OrderedDict[str, str] = OrderedDict()
         copies = filter(None, map(layout.copy_at, keys))
         self._recorded = {layout.data_key(copy.id) for copy in copies if copy.kind is layout.Kind.STORED}
+        self._valid_until: dict[str, int] = {}
         self._lock = threading.Lock()
+
+    def holder_in(self, offered: str, write_tokens: Iterable[str], now: float, is_part: bool) -> str | None:
+        """An upload in parts keeps its first pass, which holds while its holder shows newer ones."""
+        holder, _, until = (credential_in(offered, write_tokens) or "").partition("-")
+        if not until.isdecimal():
+            return None
+        with self._lock:
+            latest = self._valid_until[holder] = max(int(until), self._valid_until.get(holder, 0))
+        return holder if now < (latest if is_part else int(until)) else None
 
     def allow(self, holder: str, method: str, key: str, exists: bool) -> bool:
         """An empty key stands for a listing. A deletion must also go through `delete`."""

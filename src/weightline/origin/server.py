@@ -26,7 +26,7 @@ from weightline.origin.known_stores import open_store
 from weightline.origin.layout import WITNESS, copy_at, is_data, is_hint
 from weightline.origin.machine_tokens import credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
-from weightline.origin.passes import HINT_BYTES, PassRights, holder_in, is_of_a_pass, suspension_key
+from weightline.origin.passes import HINT_BYTES, PassRights, is_of_a_pass, suspension_key
 from weightline.origin.sight import Sight
 from weightline.origin.vetting import is_true
 from weightline.records.reasons import WeightlineError
@@ -90,7 +90,8 @@ class StandIn:
             return None
         try:
             role = self._tokens.role_of(token)
-            holder = None if role else holder_in(token, self._tokens.admin_tokens(), time.time())
+            sealers, is_part = () if role else self._tokens.admin_tokens(), "uploadId" in request.query
+            holder = self._pass_rights.holder_in(token, sealers, time.time(), is_part and not reads)
         except WeightlineError as error:
             raise Refusal(HTTPStatus.SERVICE_UNAVAILABLE, str(error)) from None
         if role == "admin" or (reads and of_metrics and role in ("metrics", "read", "start")):

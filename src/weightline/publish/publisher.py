@@ -3,9 +3,11 @@
 import asyncio
 import logging
 import os
+import threading
 import time
-from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, TypeVar
 
@@ -13,6 +15,9 @@ import uvloop
 from msgspec.structs import astuple, replace
 
 from weightline.common.config import OriginAccess
+from weightline.origin.layout import WITNESS
+from weightline.origin.listing import exists
+from weightline.origin.passes import is_pass
 from weightline.origin.store import Origin, require_same_terms
 from weightline.publish.checking import Check
 from weightline.publish.deltas.options import choose_base
@@ -26,6 +31,7 @@ from weightline.records.views import PatchBody, VersionView
 
 T = TypeVar("T")
 
+RENEW_S = 30.0
 _ATTEMPTS = 3
 _PAUSE_S = 1.0
 _PATIENCE_S = 45.0
@@ -53,6 +59,31 @@ class Publisher:
         except ValueError as error:
             raise WeightlineError(Code.BAD_CONFIG, str(error)) from None
         self._origin = Origin(access, token=token)
+
+    @property
+    def token(self) -> str:
+        return self._origin.bucket.given_token or ""
+
+    def use(self, token: str) -> None:
+        self._origin.bucket.given_token = token
+
+    @contextmanager
+    def renewing(self, next_pass: Callable[[], str | None]) -> Iterator[None]:
+        """A pass lasts minutes. The origin is shown each new one, for the uploads that keep an old one."""
+
+        def renew() -> None:
+            while is_pass(self.token) and not ended.wait(RENEW_S):
+                with suppress(WeightlineError):
+                    if renewed := next_pass():
+                        self.use(renewed)
+                        _run(exists(self._origin.bucket, WITNESS))
+
+        ended = threading.Event()
+        threading.Thread(target=renew, daemon=True).start()
+        try:
+            yield
+        finally:
+            ended.set()
 
     def publish(
         self,

@@ -131,3 +131,5 @@ class Dealings(Data, tag="dealings"):
     """Lost starts whose servers may run on there, and whose stops it is owed. False takes one off."""
     lost: dict[str, tuple[str, str]] = {}
     """The version and the team of each other such start, by which a stop may come to name it."""
+    claimed: dict[str, str] = {}
+    """The requests that a guest said it runs when it was last recalled, each with the id of one start."""

@@ -13,7 +13,7 @@ class HttpCall(Data):
     headers: dict[str, str]
     body: bytes
     teams: frozenset[str] = frozenset()
-    """For a team's token: all teams, since a guest knows few of them."""
+    """For a team's token and a trusted site: all teams, since it may have yet to hear of the latest."""
     concerned: tuple[Team, ...] = ()
     """For a guest: the caller's team, and those whose names are in the call."""
 

@@ -21,7 +21,7 @@ from weightline.records.names import check_version, version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Fact, Taken
 from weightline.records.sites import Site
-from weightline.records.teams import NamedToken, Team
+from weightline.records.teams import NamedToken, Team, owner_of
 from weightline.records.versions import Version
 from weightline.sites.ancestry import Ancestry
 from weightline.sites.calls import Call
@@ -64,6 +64,8 @@ class Finding(Data):
     """It may have lost one, so the name is free only if every trusted site says that it lacks the version."""
     taken: Taken | None = None
     """What a site knows of a version that it lacks."""
+    owner: Team | None = None
+    """For a guest, which must know the version's team before any other team's caller can see it there."""
 
 
 FIND = Call("find_version", Search, Finding, from_guests=True)
@@ -216,6 +218,7 @@ class SharedNames:
         if name in catalog.state.rulings and not was_ruled:
             found = await self._find_surely(name)
         if found.claim:
+            await self.hearsay.record(*filter(None, [found.owner]))
             retired = found.retired or name in catalog.state.rulings
             if not (retired or is_informed or self.is_guest):
                 retired = await self._is_listed_as_retired(name)
@@ -340,8 +343,9 @@ class SharedNames:
         if found.claim and sender.guest and not may_hold(sender, found.claim.terms):
             return Finding(is_free=True)
         if found.claim and (ruling := state.rulings.get(name)):
-            return Finding(found.claim, True, found.purged or ruling.purged)
-        return found
+            found = Finding(found.claim, True, found.purged or ruling.purged)
+        owner = state.teams.get(owner_of(name, state.teams)) if found.claim and sender.guest else None
+        return replace(found, owner=owner)
 
 
 def _versions_in(command: commands.Command) -> Iterator[str]:

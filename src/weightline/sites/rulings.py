@@ -148,6 +148,10 @@ class Hearsay:
             asking.cancel()
         return False
 
+    async def learn_owners(self, peer: str) -> bool:
+        """A guest asks which of its names belong to teams. False if it gets no answer."""
+        return self._claimants().issubset(self._home.catalog.state.teams) or await self.compare(peer)
+
     def _claimants(self) -> frozenset[str]:
         state, me = self._home.catalog.state, self._sites.me
         if not (me and me.guest):

@@ -67,6 +67,8 @@ class Recall(Data):
 class Recalled(Data):
     held: tuple[Held, ...]
     next: str | None
+    claimed: dict[str, str] = {}
+    """On a guest's last page, as in `Dealings`."""
 
 
 OFFER = Call("offer", StartSpec, Offer)

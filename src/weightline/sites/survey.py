@@ -14,7 +14,7 @@ from weightline.policy.sites.places import is_guest
 from weightline.policy.sites.upheavals import Account, informed
 from weightline.records.base import Data
 from weightline.records.commands import HearRulings, MergeSites
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import Retention
 from weightline.records.sites import Site
 from weightline.records.teams import Team
@@ -25,6 +25,7 @@ from weightline.sites.rulings import Hearsay
 
 ANSWER_S = 1.5
 ORIGIN_S = 2.0
+REMOVAL_S = 4.0
 MOST_AT_ONCE = 64
 
 
@@ -34,16 +35,22 @@ class Subjects(Data):
 
 
 ACCOUNT = Call("account", Subjects, Account)
+INHERIT = Call("inherit", bool, bool)
+"""From a site that is about to leave. The answer says whether all that it knows is now on record here."""
 
 
 class Survey:
     """In each dictionary of answers, this site's own is under no name."""
 
-    def __init__(self, sites: Sites, lists: Callable[[], Awaitable[Mapping[str, Lasting]]]) -> None:
+    def __init__(
+        self, sites: Sites, hearsay: Hearsay, lists: Callable[[], Awaitable[Mapping[str, Lasting]]]
+    ) -> None:
         """`lists` reads each cluster's lasting facts from the origin."""
         self._sites = sites
         self._catalog = sites.home.catalog
+        self._hearsay = hearsay
         self._lists = lists
+        sites.serve(INHERIT, lambda sender, _: self._hear(sender))
         sites.serve(ACCOUNT, lambda _, subjects: self._own(subjects))
 
     async def ask(self, subjects: Subjects, timeout_s: float = ANSWER_S) -> dict[str, Account]:
@@ -93,23 +100,49 @@ class Survey:
             await sites.home.submit(MergeSites(removals))
         return True
 
-    async def inherit_from(self, name: str, hearsay: Hearsay) -> None:
-        """Call it before a site is removed. What that has acknowledged and told nobody is in its list."""
-        if (
-            (leaving := self._sites.others().get(name)) is None
-            or leaving.guest
-            or is_guest(self._sites.home.known)
-        ):
+    async def precede_removal(self, name: str, force: bool) -> None:
+        """What the site has acknowledged and told nobody must stay in the fleet."""
+        sites, leaving = self._sites, self._sites.home.known.get(name)
+        if leaving is None or leaving.guest or is_guest(sites.home.known):
             return
-        for each in await self._lists_of({_identity(leaving)}):
-            if not each.sites[name].removed:
-                await hearsay.record_rulings(each.rulings.values())
-                await hearsay.record(*each.standing)
+        if leaving.own:
+            problem = "no other trusted site has taken over"
+            peers = nearest_trusted(sites)
+            heirs = await ask_each(sites, filter(sites.is_reachable, peers), INHERIT, True, REMOVAL_S)
+            is_heard = not peers or any(heirs[0].values())
+        else:
+            problem = "neither it nor the origin has told this site of"
+            is_heard = name not in sites.others() or await self._inherit_from(leaving)
+        if not (is_heard or force):
+            message = (
+                f"{name} was not removed, since {problem} the revocations, retirements, rules and quotas "
+                "that only it may know; try again later, or use --force and then repeat those"
+            )
+            raise WeightlineError(Code.CONFLICT, message, "site_unheard")
 
-    async def _lists_of(self, sites: Collection[tuple[str, str, int]]) -> list[Lasting]:
+    async def _inherit_from(self, leaving: Site) -> bool:
+        """From its list at the origin, and from the site itself. Either has all that it has acknowledged."""
+        lists, has_answered = await asyncio.gather(
+            self._lists_of({_identity(leaving)}, REMOVAL_S), self._hear(leaving)
+        )
+        for each in lists:
+            if not each.sites[leaving.name].removed:
+                await self._hearsay.record_rulings(each.rulings.values())
+                await self._hearsay.record(*each.standing)
+        return has_answered or bool(lists)
+
+    async def _hear(self, site: Site) -> bool:
+        with suppress(TimeoutError):
+            if self._sites.is_reachable(site.name):
+                return await within(self._hearsay.compare(site.name), REMOVAL_S)
+        return False
+
+    async def _lists_of(
+        self, sites: Collection[tuple[str, str, int]], timeout_s: float = ORIGIN_S
+    ) -> list[Lasting]:
         """There are none while the origin is away."""
         with suppress(WeightlineError, TimeoutError):
-            lists = (await within(self._lists(), ORIGIN_S)).values()
+            lists = (await within(self._lists(), timeout_s)).values()
             return [each for each in lists if (site := own_site(each.sites)) and _identity(site) in sites]
         return []
 

@@ -1,11 +1,15 @@
 """A publisher's pass only adds bytes that match their hash, and a stray object harms nothing."""
 
+import asyncio
 import time
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tests.support.clusters.local import eventually
 from tests.support.origin.stand_in import (
     listing,
     may_read,
@@ -18,15 +22,18 @@ from tests.support.origin.stand_in import (
 from weightline.common.config import OriginAccess
 from weightline.controller.pass_holders import note_scope
 from weightline.net.pki.tokens import tokens_in
-from weightline.origin import layout
+from weightline.origin import layout, server
 from weightline.origin.errors import Denied, Gone, TooSlow
 from weightline.origin.layout import Claim, Kind, ObjectLink
 from weightline.origin.listing import leave_witness
 from weightline.origin.machine_tokens import machine_token
+from weightline.origin.multipart import MultipartUploads
 from weightline.origin.passes import pass_for
 from weightline.origin.store import Origin
+from weightline.publish.publisher import Publisher
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import Terms
 
 SIZES = [1_000, 3_000_000, 20_000_000]
 
@@ -186,3 +193,45 @@ async def test_a_teams_pass_uploads_no_file_that_is_there(origin, tmp_path):
     before = origin.objects("files"), origin.objects("data")
     await upload(source, await of_team(origin, "ml"))
     assert (origin.objects("files"), origin.objects("data")) == before
+
+
+async def test_a_pass_of_which_no_revocation_is_heard_ends_within_a_quarter_of_an_hour(origin):
+    assert await may_read(origin.url, pass_for("a" * 32, None, origin.admin_token, time.time() - 590))
+    assert not await may_read(origin.url, pass_for("a" * 32, None, origin.admin_token, time.time() - 900))
+
+
+@pytest.mark.parametrize("is_renewed", [True, False])
+async def test_an_upload_outlasts_its_pass_only_while_that_is_renewed(
+    origin, tmp_path, monkeypatch, is_renewed
+):
+    def next_pass() -> str:
+        asked_at.append(clock.now)
+        if clock.now > began and not is_renewed:
+            raise WeightlineError(Code.UNAUTHORIZED, "the token has been revoked")
+        return pass_for("a" * 32, None, origin.admin_token, clock.now)
+
+    def take_an_hour(uploads: MultipartUploads, key: str) -> str:
+        for _ in range(12):
+            clock.now += 300
+            eventually(lambda: asked_at.count(clock.now) >= 2)
+        return begin(uploads, key)
+
+    def publish() -> list:
+        with (by := Publisher(origin.url, next_pass())).renewing(next_pass):
+            source = write_folder(tmp_path / "m", {"w": noise(SIZES[2])})
+            return by.publish("m:1", source, saved=lambda *_: None, commit=commit, terms=Terms())
+
+    clock, asked_at, begin = SimpleNamespace(now=(began := time.time())), [], MultipartUploads.begin
+    commit = Mock(return_value=Mock(folders=()))
+    monkeypatch.setattr(server, "time", Mock(wraps=time, time=lambda: clock.now))
+    monkeypatch.setattr(MultipartUploads, "begin", take_an_hour)
+    monkeypatch.setattr("weightline.publish.publisher.RENEW_S", 0.01)
+    if is_renewed:
+        await asyncio.to_thread(publish)
+        manifest = await origin.writer().complete_manifest("m:1", commit.call_args.args[0])
+        assert await read_all(origin.reader(), manifest.files) == {"w": noise(SIZES[2])}
+    else:
+        with pytest.raises(WeightlineError, match="401"):
+            await asyncio.to_thread(publish)
+        assert not origin.objects("data")
+    assert clock.now == began + 3600

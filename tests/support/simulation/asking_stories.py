@@ -2,7 +2,9 @@
 
 import asyncio
 from collections.abc import Sequence
+from types import SimpleNamespace
 from typing import Any
+from unittest.mock import AsyncMock
 
 from msgspec import msgpack
 
@@ -11,11 +13,14 @@ from tests.support.simulation.fleet_stories import Story, _cause_of, _lose_every
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.names import SharedNames
 from weightline.controller.api import sites, starts, stops, teams, versions
+from weightline.controller.api.across.forwarding import Forwarder
+from weightline.controller.api.context import Api
 from weightline.records import commands
 from weightline.records.starts import State
-from weightline.records.teams import TeamBody
+from weightline.records.teams import Principal, TeamBody
 from weightline.records.views import LookupBody, StartsBody, StartView, StopBody, VersionBody
 from weightline.sites import shares
+from weightline.sites.forwarded_calls import HttpCall, Pull
 
 STORIES: dict[str, Story] = {}
 
@@ -60,6 +65,10 @@ async def _states(site: SimulatedSite, ids: Sequence[str], after_s: float = 15) 
 
 async def _stop(site: SimulatedSite, ids: Sequence[str]) -> list[StartView]:
     return (await site.call(lambda api: stops.stop_starts(api, StopBody(tuple(ids)), None))).items
+
+
+async def _remove(site: SimulatedSite, name: str, force: bool = False) -> None:
+    await site.call(lambda api: sites.remove_site(api, name, versions.ForceQuery(force), None))
 
 
 def _delay(site: SimulatedSite, call: shares.Call[Any, Any], seconds: float, only: str = "") -> None:
@@ -323,5 +332,59 @@ async def what_a_site_has_acknowledged_outlasts_its_removal(world: SharedNames) 
     await asyncio.sleep(30)
     await b.confirm(commands.SetRetention("m", 0))
     await b.call(_withdrawing(versions.retire_version, "m:1", force=True))
-    await a.call(lambda api: sites.remove_site(api, "b", None))
+    await _remove(a, "b")
     assert a.state.retention["m"].last == 0 and (await _view(a, "m:1")).retired
+
+
+@story
+async def no_site_is_removed_unheard_but_by_force(world: SharedNames) -> None:
+    a, b, _ = await _sites(world, "abc")
+    for name in "bc":
+        world.fleet.cut(name, origin=False)
+    await asyncio.sleep(30)
+    await b.call(_withdrawing(versions.retire_version, "m:1", force=True))
+    world.store.is_away = True
+    assert await _cause_of(_remove(a, "b")) == "site_unheard" and not a.state.sites["b"].removed
+    assert await _cause_of(_remove(a, "c", force=True)) == "not_yet_lasting" and a.state.sites["c"].removed
+    world.store.is_away = False
+    await _remove(a, "b")
+    assert (await _view(a, "m:1")).retired
+
+
+@story
+async def a_site_that_answers_is_removed_while_the_origin_is_away(world: SharedNames) -> None:
+    a, _ = await _sites(world, "ab")
+    world.store.is_away = True
+    assert await _cause_of(_remove(a, "b")) == "not_yet_lasting" and a.state.sites["b"].removed
+
+
+@story
+async def a_site_that_leaves_hands_over_what_only_it_knew(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    world.fleet.cut("b", origin=False)
+    await asyncio.sleep(30)
+    await b.call(_withdrawing(versions.retire_version, "m:1", force=True))
+    assert await _cause_of(_remove(b, "b")) == "site_unheard" and not b.state.sites["b"].removed
+    world.fleet.heal()
+    while not world.fleet.is_linked("b", "a"):
+        await asyncio.sleep(0.01)
+    await _remove(b, "b")
+    assert (await _view(a, "m:1")).retired
+
+
+@story
+async def a_guest_knows_its_versions_teams_before_it_answers_another_team(world: SharedNames) -> None:
+    async def known_at_a_call(api: Api) -> set[str]:
+        tunnels = SimpleNamespace(pull=AsyncMock(side_effect=lambda *_: {*api.state.teams}))
+        call = HttpCall(Principal("read", "reader", "ml"), "GET", "/v1/copies", {}, b"")
+        return await Forwarder(api, tunnels)._answer(api.state.sites["a"], Pull("id", 0, call))
+
+    a, g = await _sites(world, "ag", "ads/m:1")
+    await _view(g, "ads/m:1")
+    for name in ("search", "skunkworks"):
+        await a.call(lambda api, name=name: teams.set_team(api, name, TeamBody(), None))
+    await _save(world, a, "search/m:1")
+    await _view(g, "search/m:1")
+    assert {*g.state.teams} == {"search"}
+    await a.submit(commands.SetTeam("ads", None, a.leader.core.catalog.cluster))
+    assert await g.call(known_at_a_call) == {"ads", "search"}

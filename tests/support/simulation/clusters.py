@@ -18,7 +18,7 @@ from tests.support.simulation.network import Network
 from tests.support.simulation.nodes import EPOCH_S, Controller, IdleReplica, members_of
 from tests.support.simulation.storage import MemoryEtcd, MemoryStore
 from weightline.catalog import operations
-from weightline.common.config import ControllerConfig
+from weightline.common.config import ControllerConfig, OriginAccess
 from weightline.controller.api import catalog as api
 from weightline.controller.core import Core
 from weightline.controller.neighbours import keep_telling_neighbours
@@ -34,6 +34,7 @@ from weightline.records.catalog import Fence
 from weightline.records.levels import LEVEL
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.replicas import AcceptLossBody, RestoreQuery
+from weightline.records.sites import NO_ORIGIN
 
 
 def simulate_surroundings(rng: Random) -> None:
@@ -203,7 +204,8 @@ class RecoveringController(Controller):
 
     def _config(self) -> ControllerConfig:
         members, folder = self._cluster.members, str(self.folder)
-        return replace(super()._config(), members=members, etcd_credentials=folder, dead_after_s=300.0)
+        config = replace(super()._config(), members=members, etcd_credentials=folder, dead_after_s=300.0)
+        return config if self._cluster.has_origin else replace(config, origin=OriginAccess(url=NO_ORIGIN))
 
     def _catalog(self) -> FakeCatalog:
         replica = FoundingReplica(self._cluster, self._config())
@@ -212,6 +214,8 @@ class RecoveringController(Controller):
 
 class Cluster:
     """What `init` makes: controllers with authorities of their own."""
+
+    has_origin = True
 
     def __init__(self, number: int, rng: Random, network: Network, store: MemoryStore, folder: Path) -> None:
         self.number, self.store, self.folder = number, store, folder / str(number)

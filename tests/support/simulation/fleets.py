@@ -25,7 +25,8 @@ from weightline.sites.tokens import InvitationToken
 
 
 class SimulatedSite(Cluster):
-    def __init__(self, name: str, fleet: "Fleet") -> None:
+    def __init__(self, name: str, fleet: "Fleet", has_origin: bool = True) -> None:
+        self.has_origin = has_origin
         self.name, self.machines, self._apis = name, list[Machine](), dict[Core, Api]()
         self._fleet = fleet
         fleet.founded += 1

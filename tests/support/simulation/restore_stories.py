@@ -7,13 +7,15 @@ import pytest
 from tests.support.simulation import fleet_stories
 from tests.support.simulation.asking_stories import _ask, _sites, _states, _stop
 from tests.support.simulation.fleet_stories import Story, _cause_of, _lose_everything, _view
+from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.names import SharedNames
-from weightline.controller.api import deployments, stops
+from weightline.controller.api import deployments, stops, tokens
 from weightline.controller.api.paging import PageQuery
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.teams import TokenBody, hash_of
 from weightline.records.views import StopBody
 
 STORIES: dict[str, Story] = {}
@@ -192,3 +194,61 @@ async def a_start_on_a_late_machine_that_the_backup_lacks_is_not_given_up(world:
     await asyncio.sleep(90)
     process.resume()
     assert await _states(a, ids, after_s=30) == ["running"]
+
+
+@story
+async def a_key_that_a_guest_and_its_asker_have_lost_starts_nothing_twice(world: SharedNames) -> None:
+    a, g = await _sites(world, "ag")
+    backups = {site: await site.back_up() for site in (a, g)}
+    await a.submit(commands.SetDuty(("m0",), Duty.CORDONED))
+    ids = await _ask(a, 1, key="once") + await _ask(a, 1, key="other")
+    assert await _states(g, ids) == ["running"] * 2
+    await a.confirm(commands.SetDuty(("m0",), Duty.ACTIVE))
+    world.fleet.cut("g", origin=False)
+    for site, backup in backups.items():
+        await _lose_everything(site, backup)
+    world.fleet.heal()
+    await asyncio.sleep(40)
+    assert await _states(a, await _ask(a, 1, key="once")) == ["refused"]
+    assert [*a.state.starts, *g.state.starts] == ids
+    # Its word counts for no other key, and for no request that it could not have been given.
+    later = await _ask(a, 1, key="new") + await _ask(a, 1, "a", key="other")
+    assert await _states(a, later) == ["running"] * 2
+
+
+async def _restore_guest_from_before_its_join(
+    world: SharedNames, has_origin: bool, begins_anew: bool = False
+) -> None:
+    async def is_accepted() -> bool:
+        return bool(await guest.call(lambda api: api.principals.look_up("ci")))
+
+    await _sites(world, "a")
+    await (guest := SimulatedSite("g", world.fleet, has_origin)).open()
+    await guest.call(lambda api: tokens.make_token(api, TokenBody("ci", "admin", sha256=hash_of("ci")), None))
+    backup = await guest.back_up()
+    await world.fleet.join(guest, await world.fleet.invite("a", "g", guest=True))
+    await guest.insist(lambda core: tokens.revoke_token(guest.api_of(core), "ci", None))
+    world.fleet.cut("a")
+    guest.lose_disks(guest.controllers)
+    await (guest.open() if begins_anew else asyncio.sleep(1))
+    await guest.restore(backup)
+    await asyncio.sleep(60)
+    assert await _cause_of(is_accepted()) == "recovering_tokens"
+    world.fleet.heal()
+    await asyncio.sleep(40)
+    assert not await is_accepted()
+
+
+@story
+async def a_guest_from_before_its_join_takes_no_named_token_until_it_is_reminded(world: SharedNames) -> None:
+    await _restore_guest_from_before_its_join(world, has_origin=False)
+
+
+@story
+async def nor_does_a_guest_that_was_made_with_an_origin_of_its_own(world: SharedNames) -> None:
+    await _restore_guest_from_before_its_join(world, has_origin=True)
+
+
+@story
+async def nor_does_one_whose_controllers_had_begun_a_new_catalog(world: SharedNames) -> None:
+    await _restore_guest_from_before_its_join(world, has_origin=False, begins_anew=True)

@@ -55,9 +55,11 @@ class SiteCalls(Caller):
         body = JoinBody(name, region, None if addresses is None else tuple(addresses), dial_out, token=token)
         return self._slow_call("/v1/site/join", SiteView, body)
 
-    def remove_site(self, name: str) -> SiteView:
-        """Takes a site out of the fleet. Its servers keep running."""
-        return self._change("DELETE", f"/v1/sites/{segment(name)}", SiteView)
+    def remove_site(self, name: str, *, force: bool = False) -> SiteView:
+        """Takes a site out of the fleet. Its servers keep running. `force` may lose what only it knew."""
+        return self._change(
+            "DELETE", f"/v1/sites/{segment(name)}" + ("?force=true" if force else ""), SiteView
+        )
 
     def _slow_call(self, path: str, reply: type[Reply], body: object) -> Reply:
         """For one that waits for the origin and for another site."""

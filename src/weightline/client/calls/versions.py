@@ -51,8 +51,8 @@ class PublishOptions(TypedDict, total=False):
 class VersionCalls(Caller):
     """Versions and copies."""
 
-    _publishing: "tuple[str, Publisher, object] | None" = None
-    """The last token for the origin, its publisher, and the settings that it was made from."""
+    _publishing: "tuple[Publisher, object] | None" = None
+    """The last publisher, and the settings that it was made from."""
 
     def versions(self, *, files: bool = True, used_here: bool = False) -> Iterator[views.VersionView]:
         """Those of all sites, or with `used_here` only those that this site has saved or imported."""
@@ -98,8 +98,8 @@ class VersionCalls(Caller):
         With `dry_run` it saves nothing, and returns what it would save and on what evidence.
         """
         only_in, guests = (tuple(sorted({*names_in(given)})) for given in (only_in, allow_guest))
-        with self._explaining_a_refused_pass():
-            return self._publisher.publish(
+        with self._with_a_pass(publisher := self._publisher):
+            return publisher.publish(
                 version,
                 source,
                 saved=self._saved_version,
@@ -222,30 +222,32 @@ class VersionCalls(Caller):
         # A bucket's certificate comes from a public authority, not from the cluster's.
         ca_file = cluster.ca_file if cluster.origin.startswith("https:") else None
         token = cluster.origin_token or cluster.token
-        if token.startswith(TOKEN_PREFIX):
-            token = self.at(None).call("GET", "/v1/origin-pass", OriginPass).token or token
-        if self._publishing is None or (self._publishing[0], self._publishing[2]) != (token, settings):
-            self._publishing = (
-                token,
-                Publisher(cluster.origin, token, ca_file, cluster.origin_options),
-                settings,
-            )
-        return self._publishing[1]
+        given = self._origin_pass() or token
+        if self._publishing is None or self._publishing[1] != settings:
+            self._publishing = Publisher(cluster.origin, given, ca_file, cluster.origin_options), settings
+        self._publishing[0].use(given)
+        return self._publishing[0]
+
+    def _origin_pass(self) -> str | None:
+        cluster = self._access.current().cluster
+        if not (cluster.origin_token or cluster.token).startswith(TOKEN_PREFIX):
+            return None
+        return self.at(None).call("GET", "/v1/origin-pass", OriginPass).token
 
     @contextmanager
-    def _explaining_a_refused_pass(self) -> Iterator[None]:
+    def _with_a_pass(self, publisher: "Publisher") -> Iterator[None]:
         try:
-            yield
+            with publisher.renewing(self._origin_pass):
+                yield
         except WeightlineError as error:
-            cluster, used = self._access.current().cluster, self._publishing and self._publishing[0]
-            if not (used and TOKEN_UNKNOWN_AT_ORIGIN in str(error)) or used in (
-                cluster.origin_token,
-                cluster.token,
-            ):
+            cluster = self._access.current().cluster
+            had_pass = publisher.token not in (cluster.origin_token, cluster.token)
+            if not (had_pass and TOKEN_UNKNOWN_AT_ORIGIN in str(error)):
                 raise
             message = (
                 f"the origin at {cluster.origin} does not know the pass that the controllers gave for this "
-                "token; upgrade the origin, or check that it has the controllers' write token"
+                "token, or it has ended; if the token is still valid, upgrade the origin, or check that it "
+                "has the controllers' clock and write token"
             )
             raise WeightlineError.of(replace(error.reason, message=message)) from None
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.versions import ForceQuery
 from weightline.records.commands import DescribeSite, RemoveSite
 from weightline.records.joining import JoinToken
 from weightline.records.names import shown
@@ -64,14 +65,18 @@ async def join_sites(api: Api, body: JoinBody) -> SiteView:
     if body.dial_out or addresses or (addresses is None and old.stated):
         wanted = replace(wanted, controllers=old.controllers if addresses is None else addresses, stated=True)
     await sites.joining.join(token, wanted, api.core.now())
+    await api.core.recovery.note_guest_at_own_origin()
     return await _own_view(api)
 
 
 @routes("DELETE /v1/sites/{name}", "admin", Lane.WRITE)
-async def remove_site(api: Api, name: str, key: str | None) -> SiteView:
-    """Take a site out of the fleet, whether or not it can be reached. Its servers keep running."""
+async def remove_site(api: Api, name: str, query: ForceQuery, key: str | None) -> SiteView:
+    """Take a site out of the fleet, whether or not it can be reached. Its servers keep running.
+
+    Without `force`, it is refused while the fleet cannot learn what only that site may know.
+    """
     await _prepare(api, "remove a site")
-    await api.core.survey.inherit_from(name, api.core.names.hearsay)
+    await api.core.survey.precede_removal(name, query.force)
     await api.core.submit(RemoveSite(name), key)
     await api.core.recovery.secure()
     return site_view(api.core.sites, api.state.sites[name])

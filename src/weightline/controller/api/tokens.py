@@ -84,7 +84,7 @@ async def revoke_all_tokens(api: Api, key: str | None) -> RevokedTokens:
 
 @routes("GET /v1/origin-pass", "admin", Lane.READ, also=("publish",))
 async def make_origin_pass(api: Api, request: web.Request) -> OriginPass:
-    """Get what lets this token's holder upload to Weightline's own origin, for a day unless revoked."""
+    """Get what lets this token's holder upload to Weightline's own origin, for ten minutes."""
     token = api.principals.named(secret := token_of(request) or "")
     if not (token or (secret.startswith(TOKEN_PREFIX) and api.core.tokens.role_of(secret) == "admin")):
         return OriginPass(None)

@@ -19,6 +19,7 @@ from weightline.policy.scheduler.startups import Startups
 from weightline.policy.sites.following import skipped_form, stage, where_it_was_stopped
 from weightline.policy.sites.membership import are_linked, own_site
 from weightline.policy.sites.splitting import (
+    eligible,
     first_of,
     held_to_quota,
     less_promised,
@@ -183,7 +184,8 @@ class Anywhere:
         unstopped = dict.fromkeys(owed[-MOST_UNSTOPPED:], True)
         unasked = [each for each in (old.lost | new.lost).items() if each[0] not in new.unstopped]
         lost = dict(unasked[-MOST_UNSTOPPED:])
-        self._cache.write(Dealings(new.name, ours, theirs, old.secret or new.secret, unstopped, lost))
+        secret, claimed = old.secret or new.secret, (new if new.recalled_in == ours else old).claimed
+        self._cache.write(Dealings(new.name, ours, theirs, secret, unstopped, lost, claimed))
 
     # The site that was asked
 
@@ -196,6 +198,8 @@ class Anywhere:
             raise WeightlineError.of(_recalling(command.unrecalled))
         if found := self._found_under(command.key):
             return self._repeat(command, found)
+        if claim := self._guests_claim_to(command):
+            return [cache.end(self._starts.new(spec), State.REFUSED, claim) for _ in range(command.replicas)]
         if refusal := self._starts.load.refusal_elsewhere(spec, command.replicas):
             raise WeightlineError.of(refusal)
         ids = tuple(asked_id(self._starts.new(spec).name, command.site) for _ in range(command.replicas))
@@ -211,6 +215,19 @@ class Anywhere:
         own = self._cache.site.name if self._cache.site else ""
         found = (each for each in live if each.request == request and not each.member)
         return sorted((s for s in found if s.name > since and asker_of(s.name) == own), key=lambda s: s.name)
+
+    def _guests_claim_to(self, command: commands.SplitStarts) -> Reason | None:
+        """A guest's word makes no start. It only stops a request that the guest could have been given."""
+        state, request, since = self._state, request_of(command.key), start_id(self._cache.now - _KEY_LASTS_S)
+        names = (name for name, each in state.dealings.items() if each.claimed.get(request, "") > since)
+        terms = [state.versions[name].terms for name in command.spec.versions if name in state.versions]
+        for guest in eligible(filter(None, map(state.sites.get, names)), terms, command.regions):
+            message = (
+                f"restores have lost this key's record, and the guest {guest} says that it runs replicas of "
+                "it; list that site's starts, and ask for any that are missing under a new key"
+            )
+            return Reason(Code.CONFLICT, message)
+        return None
 
     def _repeat(self, command: commands.SplitStarts, found: list[Start]) -> list[Start]:
         """The others may have ended, or run on a machine that is unheard, so none is begun."""

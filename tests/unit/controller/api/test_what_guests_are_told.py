@@ -2,7 +2,6 @@
 
 from unittest.mock import AsyncMock, Mock
 
-import pytest
 from msgspec import msgpack
 
 from weightline.controller.api.across import forwarding
@@ -11,7 +10,6 @@ from weightline.records.teams import Principal, Team
 from weightline.sites.forwarded_calls import Piece
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it filters its answer by all teams' names")
 async def test_it_does_not_learn_the_names_of_other_teams(monkeypatch):
     api = Mock(catch_up=AsyncMock(), remotes=AsyncMock())
     api.core.sites.me = Site("a", own=True)

@@ -9,6 +9,8 @@ import logging
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
+from heapq import nlargest
+from operator import itemgetter
 from random import Random
 
 from msgspec import msgpack
@@ -31,6 +33,9 @@ RETRY_S = 0.25
 WATCH_PAUSE_S = 0.005
 LAPSES_S = DAY_S / 2
 """The other site keeps a share's key for a day."""
+MOST_CLAIMED = 10_000
+_ID_CHARACTERS = 24
+"""A request has so many, and they hold a start's time. A guest must not fill the catalog with longer ones."""
 
 log = logging.getLogger(__name__)
 
@@ -207,7 +212,9 @@ class Courier:
             if sound and not await self._restore([msgpack.decode(held.split, type=Split) for held in sound]):
                 return False
             if page.next is None or page.next <= (after or ""):
-                await core.submit(commands.NoteDealings(Dealings(self._site, recalled_in=generation)))
+                newest = nlargest(MOST_CLAIMED, page.claimed.items(), key=itemgetter(1))
+                claimed = {request[:_ID_CHARACTERS]: id[:_ID_CHARACTERS] for request, id in newest}
+                await core.submit(commands.NoteDealings(Dealings(self._site, generation, claimed=claimed)))
                 return True
             after = page.next
 

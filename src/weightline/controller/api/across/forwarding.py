@@ -57,7 +57,11 @@ class Forwarder:
 
     async def _answer(self, sender: Site, pull: Pull) -> Piece:
         if pull.call:
-            await self._api.core.names.hearsay.record(*pull.call.concerned)
+            hearsay = self._api.core.names.hearsay
+            await hearsay.record(*pull.call.concerned)
+            if pull.call.principal.team and not await hearsay.learn_owners(sender.name):
+                message = f"this guest could not ask {sender.name} which of its names are teams'; retry"
+                raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, SITE_UNREACHABLE)
         return await self._tunnels.pull(sender.name, pull)
 
     async def forward(
@@ -108,8 +112,7 @@ class Forwarder:
         principal = self._api.principals.require(request)
         if principal.role == "gate":
             raise WeightlineError(Code.FORBIDDEN, "a gate token is only for its own site")
-        teams = frozenset(self._api.state.teams if principal.team else ())
-        return HttpCall(principal, request.method, target, headers, body, teams)
+        return HttpCall(principal, request.method, target, headers, body)
 
     async def pieces(self, site: str, call: HttpCall) -> AsyncGenerator[Piece, None]:
         if call.target.startswith(_SHOWING_STARTS.get(call.method, ())):
@@ -118,6 +121,8 @@ class Forwarder:
         if (known := self._api.state.sites.get(site)) and known.guest:
             await self._api.catch_up()
             call = replace(call, concerned=teams_in(call, self._api.state.teams))
+        elif known and call.principal.team:
+            call = replace(call, teams=frozenset(self._api.state.teams))
         pull = Pull(secrets.token_hex(12), 0, call)
         while True:
             piece = await self._pull(site, pull)

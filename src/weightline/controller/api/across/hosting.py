@@ -190,8 +190,10 @@ class Hosting:
         if self._own.awaits_machines:
             message = f"the site {self._own.name} was just restored, and has yet to hear its machines"
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message)
-        starts = () if self._core.names.is_guest else self._catalog.state.starts.values()
+        starts = self._catalog.state.starts.values()
         later = (s for s in starts if s.name > after and not s.member and asker_of(s.name) == asker.name)
+        if self._core.names.is_guest:
+            return shares.Recalled((), None, {start.request: start.name for start in later if start.request})
         plans = [
             Split(s.name, "", s.spec, (), (s.name,), s.created_at, 0, (share,), s.request)
             for s in nsmallest(RECALLED_AT_ONCE, later, key=lambda start: start.name)
