@@ -46,6 +46,8 @@ NODE_HEADER = "x-weightline-node"
 """Tells the own origin whether a request is a node's or a client's."""
 
 PAGE_KEYS = 1_000
+FEW_KEYS = 20
+"""A listing that begins after a key is mostly a look at the next few, so its first page has only so many."""
 IDLE_S = 4.0
 """An idle connection is closed after once or twice this long, since each keeps a buffer of up to 400 kB."""
 _PIECE_BYTES = (16 * 1024, 256 * 1024)
@@ -198,13 +200,18 @@ class Bucket:
 
         await self._call(fetch_a_byte)
 
-    async def pages(self, folder: str, after: str | None = None) -> AsyncGenerator[Sequence["ObjectMeta"]]:
+    async def pages(
+        self, folder: str, after: str | None = None, keys: int = 0
+    ) -> AsyncGenerator[Sequence["ObjectMeta"]]:
         """Pages of objects in key order, each fetched when it is asked for. A server may ignore `after`.
 
         They may end early with no error, so only origin/listing.py can show that a key is absent.
+        It asks the server for more until a page has so many `keys`.
         """
         with self._errors():
-            pages = (await self._open()).list(folder, offset=after, chunk_size=PAGE_KEYS)
+            pages = (await self._open()).list(
+                folder, offset=after, chunk_size=min(keys or PAGE_KEYS, PAGE_KEYS)
+            )
             while page := await within(_uncancelled(anext(pages, None)), _call_s()):
                 yield page
 

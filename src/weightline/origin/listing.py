@@ -5,11 +5,11 @@ listing proves nothing. These listings run on beyond their folder instead: keys 
 shows that none was missed. The witness is an object that sorts last, so that there always is a later key.
 """
 
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Sequence
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
-from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.bucket import FEW_KEYS, Bucket, Gone
 from weightline.origin.layout import FORMAT, WITNESS
 from weightline.records.reasons import Code, WeightlineError
 
@@ -27,7 +27,7 @@ async def whole_pages(
     inside, last = f"{folder}/", after
     for final in False, True:
         try:
-            async for page in bucket.pages(FORMAT, last or just_before(folder)):
+            async for page in _pages(bucket, last or just_before(folder)):
                 # Some servers begin every listing at the first key.
                 yield [one for one in page if one["path"].startswith(inside) and one["path"] > last]
                 last = max(last, page[-1]["path"])
@@ -39,6 +39,14 @@ async def whole_pages(
         if not (final or strict or await exists(bucket, WITNESS)):
             return
     raise _unbelievable(bucket, f"its listing of {folder} ends too early")
+
+
+async def _pages(bucket: Bucket, after: str) -> AsyncGenerator[Sequence["ObjectMeta"], None]:
+    """A short page, which is all that most callers need, and then full ones."""
+    if first := await anext(bucket.pages(FORMAT, after, FEW_KEYS), None):
+        yield first
+        async for page in bucket.pages(FORMAT, max(after, first[-1]["path"])):
+            yield page
 
 
 async def whole_sizes(bucket: Bucket, folder: str, strict: bool = False) -> dict[str, int]:

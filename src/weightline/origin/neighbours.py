@@ -24,9 +24,12 @@ def key_of(cluster: str, fact: str, heir: str) -> str:
 
 
 async def read(bucket: Bucket, cluster: str = "") -> defaultdict[str, dict[str, set[str]]]:
-    """By fact, the clusters of which it holds, each with the heirs that it names. Of one cluster, or all."""
+    """By fact, the clusters of which it holds, each with the heirs that it names. Of all clusters, or one.
+
+    Each cluster looks at its own every few seconds, so that is a cheap listing, which may miss some.
+    """
     facts = defaultdict[str, dict[str, set[str]]](dict)
-    for key in await whole_sizes(bucket, f"{CLUSTERS}/{cluster}" if cluster else CLUSTERS):
+    for key in await (bucket.sizes(f"{CLUSTERS}/{cluster}") if cluster else whole_sizes(bucket, CLUSTERS)):
         about, _, name = key.removeprefix(f"{CLUSTERS}/").partition("/")
         fact, _, heir = name.partition(".")
         facts[fact].setdefault(about, set()).add(heir)

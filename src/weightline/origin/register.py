@@ -7,7 +7,7 @@ No object is ever replaced, since not every origin can make that conditional. A 
 those that it has read, deletes those, and repeats this until each that is left has its entries.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from zlib import crc32
 
 from blake3 import blake3
@@ -15,7 +15,7 @@ from blake3 import blake3
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.listing import read_listed
-from weightline.origin.tasks import in_parallel
+from weightline.origin.tasks import NextCall, in_parallel
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Taken
 
@@ -35,24 +35,40 @@ class Shelf:
         self._bucket = bucket
         self._folder = f"{layout.FLEETS}/{fleet}/names/{number:x}"
         self._seen: dict[str, bytes] = {}
+        self._waiting: set[bytes] = set()
+        self._read_with_others = NextCall(self._read)
+        self._enter_with_others = NextCall(self._enter_waiting)
 
     async def contents_of(self, name: str) -> tuple[str, ...] | None:
         """Empty if the name is free, and None if the shelf is lost."""
-        if not (whole := self._whole(await self._read())):
+        if not (whole := self._whole(await self._read_with_others())):
             return None
-        hashed, entries = _hash(name.encode()), set[bytes]().union(*whole)
-        return tuple(sorted(entry[_HASH_BYTES:].hex() for entry in entries if entry.startswith(hashed)))
+        return tuple(sorted({each.hex() for body in whole for each in _contents(body, _hash(name.encode()))}))
 
     async def has_only(self, names: Iterable[str]) -> bool:
         """Whether it shows every other name to be free."""
         whole, hashes = self._whole(await self._read()), {_hash(name.encode()) for name in names}
-        return bool(whole) and all(entry[:_HASH_BYTES] in hashes for entries in whole for entry in entries)
+        return bool(whole) and all(each[:_HASH_BYTES] in hashes for body in whole for each in _entries(body))
 
     async def enter(self, names: Iterable[Taken], are_all: bool = False) -> bool:
-        """False if the shelf is lost. It is begun anew only if these `are_all` that belong on it."""
+        """False if the shelf is lost. It is begun anew only if these `are_all` that belong on it.
+
+        Callers share a write, since writers that race must each write again for the others.
+        """
         wanted = {_hash(each.name.encode()) + bytes.fromhex(one) for each in names for one in each.contents}
+        if are_all:
+            return await self._enter(wanted, are_all)
+        self._waiting |= wanted
+        return await self._enter_with_others()
+
+    async def _enter_waiting(self) -> bool:
+        wanted, self._waiting = self._waiting, set()
+        return await self._enter(wanted, are_all=False)
+
+    async def _enter(self, wanted: set[bytes], are_all: bool) -> bool:
         for _ in range(_MOST_TRIES):
-            whole = self._whole(objects := await self._read())
+            objects = await self._read()
+            whole = [set(_entries(body)) for body in self._whole(objects)]
             if not (whole or are_all):
                 return False
             if whole and all(map(wanted.issubset, whole)):
@@ -86,11 +102,8 @@ class Shelf:
                 return objects
         raise self._unusable("has too many writers in")
 
-    def _whole(self, objects: dict[str, bytes]) -> list[set[bytes]]:
-        return [
-            {content[at : at + _ENTRY_BYTES] for at in range(0, len(content) - _HASH_BYTES, _ENTRY_BYTES)}
-            for content in filter(self._is_whole, objects.values())
-        ]
+    def _whole(self, objects: dict[str, bytes]) -> list[bytes]:
+        return [content[:-_HASH_BYTES] for content in filter(self._is_whole, objects.values())]
 
     def _is_whole(self, content: bytes) -> bool:
         return content[-_HASH_BYTES:] == self._checksum(content[:-_HASH_BYTES])
@@ -100,6 +113,17 @@ class Shelf:
 
     def _unusable(self, problem: str) -> WeightlineError:
         return WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{self._bucket.access.url} {problem} {self._folder}")
+
+
+def _entries(body: bytes) -> list[bytes]:
+    return [body[at : at + _ENTRY_BYTES] for at in range(0, len(body), _ENTRY_BYTES)]
+
+
+def _contents(body: bytes, hashed_name: bytes) -> Iterator[bytes]:
+    at = -1
+    while (at := body.find(hashed_name, at + 1)) >= 0:
+        if not at % _ENTRY_BYTES:
+            yield body[at + _HASH_BYTES : at + _ENTRY_BYTES]
 
 
 def _hash(data: bytes) -> bytes:

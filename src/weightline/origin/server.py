@@ -19,7 +19,7 @@ from weightline.common.config import OriginConfig
 from weightline.common.rate_limiter import RateLimiter
 from weightline.net.pki.tokens import TokenFile, stamp_of, tokens_in
 from weightline.origin.bad_spots import BadSpots
-from weightline.origin.bucket import PAGE_KEYS, STAND_IN_BUCKET
+from weightline.origin.bucket import FEW_KEYS, PAGE_KEYS, STAND_IN_BUCKET
 from weightline.origin.disk import KEY
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
 from weightline.origin.known_stores import open_store
@@ -163,11 +163,12 @@ class StandIn:
     def _list(self, request: Request, confined: str | None) -> Reply:
         query, prefix = request.query, request.query.get("prefix", "")
         after = query.get("continuation-token") or query.get("start-after", "")
+        count = min(FEW_KEYS, PAGE_KEYS) if after and "continuation-token" not in query else PAGE_KEYS
         if confined and not self._sight.may_list(prefix):
             # The witness still shows that the listing is whole.
             page = self._disk.list(WITNESS, after, 1) if WITNESS.startswith(prefix) else []
         else:
-            page = self._disk.list(prefix, after, PAGE_KEYS)
+            page = self._disk.list(prefix, after, count)
         if confined:
             self._sight.note_listed(confined, (key for key, _ in page))
         body = "".join(
@@ -175,7 +176,7 @@ class StandIn:
             f"{time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime(status.st_mtime))}</LastModified></Contents>"
             for key, status in page
         )
-        if len(page) == PAGE_KEYS:
+        if len(page) == count:
             body += (
                 f"<IsTruncated>true</IsTruncated><NextContinuationToken>{page[-1][0]}</NextContinuationToken>"
             )

@@ -321,7 +321,7 @@ class Origin:
         with suppress(Gone):
             if not (owner := is_right(await self.bucket.get(key))):
                 # That may have been a gateway's page, which a listing would not bear out.
-                size = (await whole_sizes(self.bucket, layout.VERSIONS)).get(key)
+                size = (await self._objects_of(name)).get(key)
                 if size is None or is_right(await read_listed(self.bucket, key, size)):
                     return
                 await self.bucket.delete(key)

@@ -61,3 +61,23 @@ class SharedCalls(Generic[T, R]):
                 running.cancel()
                 if self._running.get(key) is running:
                     del self._running[key]
+
+
+class NextCall(Generic[R]):
+    """Each caller gets a call that began after it asked. Those who come during one call share the next."""
+
+    def __init__(self, call: Callable[[], Awaitable[R]]) -> None:
+        self._call = call
+        self._turn = asyncio.Lock()
+        self._next: asyncio.Future[R] | None = None
+
+    async def __call__(self) -> R:
+        if self._next is None:
+            self._next = asyncio.ensure_future(self._take_turn())
+            self._next.add_done_callback(lambda done: done.cancelled() or done.exception())
+        return await asyncio.shield(self._next)
+
+    async def _take_turn(self) -> R:
+        async with self._turn:
+            self._next = None
+            return await self._call()

@@ -3,6 +3,7 @@
 import asyncio
 from random import Random
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -44,6 +45,22 @@ class ShuffledBucket:
     async def delete(self, key):
         await self._travel()
         self.objects.pop(key, None)
+
+
+@pytest.mark.parametrize("seed", range(5))
+async def test_a_flood_of_saves_in_several_sites_shares_its_writes(seed):
+    async def save(number):
+        for _ in range(number):
+            await asyncio.sleep(0)
+        assert await sites[number % 4].contents_of(names[number].name) == ()
+        assert await sites[number % 4].enter([names[number]])
+        assert await sites[(number + 1) % 4].contents_of(names[number].name) == names[number].contents
+
+    bucket, names = ShuffledBucket(Random(seed)), [Taken(f"m:{n}", (f"{n:024x}",)) for n in range(400)]
+    sites, bucket.put = [Shelf(bucket, "fleet", 0) for _ in range(4)], AsyncMock(wraps=bucket.put)
+    await sites[0].enter([], are_all=True)
+    await asyncio.gather(*map(save, range(len(names))))
+    assert bucket.put.call_count < len(names) / 4
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -1,0 +1,43 @@
+"""A look for one name costs the origin a few keys, however many versions it has."""
+
+import pytest
+
+from tests.support.origin.stand_in import configure_origin, noise, save, write_folder
+from weightline.origin import layout, neighbours
+from weightline.origin.disk import ObjectFiles
+from weightline.origin.listing import leave_witness, whole_sizes
+from weightline.origin.process import serve
+from weightline.origin.server import StandIn
+
+VERSIONS = 3_000
+
+
+@pytest.fixture(name="crowded")
+async def crowded_fixture(tmp_path):
+    origin = configure_origin(tmp_path)
+    (objects := tmp_path / "disk/objects").mkdir(parents=True)
+    for number in range(VERSIONS):
+        (objects / layout.version_key(f"other:{number}").replace("/", ",")).touch()
+    async with serve(origin.config, StandIn) as origin.url:
+        await leave_witness(origin.writer().bucket)
+        yield origin
+
+
+async def test_everyday_looks_list_few_keys(crowded, tmp_path, monkeypatch):
+    def counting(*arguments):
+        listed.extend(page := list_keys(*arguments))
+        return page
+
+    writer, listed, list_keys = crowded.writer(), [], ObjectFiles.list
+    manifest = await save(writer, "m:1", write_folder(tmp_path / "m", {"w": noise(10)}))
+    await writer.bucket.delete(key := layout.version_key("m:1"))
+    await writer.bucket.put(key, b"rotten")
+    monkeypatch.setattr(ObjectFiles, "list", counting)
+    assert await writer.sure_claim_of("new:1") == (None, False)
+    assert not await neighbours.read(writer.bucket, "cluster")
+    await writer.mend_claim(layout.Claim(manifest, 1))
+    assert (await writer.claim_of("m:1")).manifest == manifest and len(listed) < 50
+
+
+async def test_a_whole_listing_goes_on_after_its_short_first_page(crowded):
+    assert len(await whole_sizes(crowded.writer().bucket, layout.VERSIONS)) == VERSIONS
