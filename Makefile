@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: setup demo demo-kubernetes test test-unit test-vllm test-image lint docs lock
+.PHONY: setup demo demo-kubernetes downloads check test test-unit test-vllm test-image lint docs lock
 
 setup: .venv/installed
 
@@ -17,9 +17,18 @@ demo: setup
 demo-kubernetes: setup
 	$(BIN)/python -m tests.system.kubernetes.demo
 
-# A test cluster is a dozen processes, so one test worker gets four cores. tests/support/ordering.py orders the files.
-test: setup
-	$(BIN)/pytest -n $$(( ($$(nproc) + 3) / 4 )) --dist loadfile --no-loadscope-reorder
+# The programs and the model that the tests use go into the user's cache.
+downloads: setup
+	$(BIN)/python -m tests.support.downloads $(if $(ETCD),--etcd $(ETCD))
+
+# The quick gate: the unit tests, the simulations of single parts, a few seeds of every other, and one real cluster.
+check: lint
+	$(BIN)/pytest -q -n $$(nproc) --dist worksteal tests/unit $(addprefix tests/simulation/,agent catalog fanout scheduler)
+	$(BIN)/python -m tests.simulation --every --seeds 3
+	$(BIN)/pytest -q tests/system/e2e/test_main_job.py
+
+test: downloads
+	$(BIN)/python -m tests.support.phases
 
 # It takes under a minute on four cores.
 test-unit: setup

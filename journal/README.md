@@ -151,6 +151,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [test-phases](test-phases.md) | The suite in phases, a quick gate, and five causes of chance failures | |
 | [fault-testing](fault-testing.md) | The fault suite, and what it found | |
 | [record-check](record-check.md) | Every promise, and one check of all features together in a fleet | |
 | [undiagnosed-failures](undiagnosed-failures.md) | Failures of tests that 0.5.0 left unexplained | |

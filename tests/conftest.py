@@ -6,11 +6,16 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+from hypothesis import settings
 
 from tests.support.clusters.local import Up
 from tests.support.ordering import turns
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.disks import remove_tree
+
+# Every run draws the same examples, and a busy host fails none of them.
+settings.register_profile("repeatable", derandomize=True, deadline=None, suppress_health_check=["too_slow"])
+settings.load_profile("repeatable")
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:

@@ -2,13 +2,13 @@
 
 import argparse
 import json
-import os
 import sys
 import traceback
 import warnings
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
+from itertools import product
 from multiprocessing import Pool
 
 from tests.support.simulation.anywhere import simulate_anywhere
@@ -36,6 +36,7 @@ from tests.support.simulation.summaries import simulate_summaries
 from tests.support.simulation.teams import simulate_teams
 from tests.support.simulation.upheavals import simulate_upheavals
 from tests.support.simulation.world import simulate
+from weightline.common.cgroups import usable_cores
 
 
 def attempt(play: Callable[[int], Counter[str]], seed: int) -> Counter[str]:
@@ -53,7 +54,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=200)
-    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--jobs", type=int, default=usable_cores())
+    plays = [simulate]
     for option, play, about in (
         ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
         ("--names", simulate_names, "simulate sites that save, retire and purge the same names"),
@@ -82,6 +84,8 @@ def main() -> None:
         ("--contests", simulate_contest, "simulate one roll on a fleet that a rival fills"),
     ):
         parser.add_argument(option, action="store_const", dest="play", const=play, help=about)
+        plays.append(play)
+    parser.add_argument("--every", action="store_true", help="run the seeds of each simulation above")
     parser.add_argument(
         "--controls", action="store_true", help="add canaries, rollbacks and min-ready to rolls"
     )
@@ -93,11 +97,13 @@ def main() -> None:
         options.play = partial(options.play, in_parts=True)
     if options.controls:
         options.play = partial(options.play, controls=True)
-    play = partial(attempt, options.play or simulate)
-    with Pool(options.jobs, maxtasksperchild=20) as pool:
-        totals = sum(
-            pool.imap_unordered(play, range(options.first, options.first + options.seeds)), Counter()
-        )
+    seeds = range(options.first, options.first + options.seeds)
+    runs = product(plays if options.every else [options.play or simulate], seeds)
+    # A simulation may patch the source for the life of its process.
+    with Pool(options.jobs, maxtasksperchild=1 if options.every else 20) as pool:
+        totals = sum(pool.starmap(attempt, runs, chunksize=1), Counter())
+    if options.every:
+        totals = Counter({name: totals[name] for name in ("seeds", "failures")})
     print(json.dumps(totals, sort_keys=True))
     sys.exit(bool(totals["failures"]))
 

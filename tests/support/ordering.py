@@ -9,26 +9,28 @@ TESTS = REPOSITORY / "tests"
 LONGEST = [
     TESTS / name
     for name in (
-        "system/faults/test_storms.py",
+        "system/catalog/test_commands.py",
         "system/kubernetes/test_real_kubelet.py",
-        "system/agent/test_as_ordinary_user.py",
-        "simulation/test_cluster.py",
-        "system/kubernetes/test_container_starts.py",
-        "system/manual/test_recovery_runbooks.py",
-        "system/faults/test_sites.py",
         "system/kubernetes/test_node_changes.py",
-        "simulation/test_deployments.py",
+        "system/agent/test_as_ordinary_user.py",
+        "system/manual/test_recovery_runbooks.py",
+        "system/agent/test_real_memory.py",
+        "system/kubernetes/test_container_starts.py",
+        "system/install/test_earlier_clusters.py",
+        "system/faults/test_storms.py",
+        "system/kubernetes/test_gate.py",
         "system/manual/test_routine_runbooks.py",
-        "system/faults/test_faults.py",
         "system/kubernetes/test_controller_pods.py",
-        "simulation/test_groups.py",
-        "system/faults/test_pods.py",
-        "system/faults/test_groups.py",
+        "system/install/test_upgrade.py",
+        "system/kubernetes/test_chart_upgrade.py",
+        "simulation/test_deployments.py",
+        "simulation/test_names.py",
+        "simulation/workloads/test_regression.py",
         "system/faults/test_reloads.py",
     )
 ]
 """The files that take minutes, with the longest near the front."""
-LONGEST_BEGUN_BY = 0.6
+LONGEST_BEGUN_BY = 0.25
 
 
 def turns(files: set[Path]) -> dict[Path, float]:

@@ -9,6 +9,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from tests.support.downloads import oras_program
 from tests.support.origin.stand_in import noise, write_folder
 from tests.support.publish.images import INDEX, MANIFEST, described, tar
 from tests.support.publish.model_files import (
@@ -16,7 +17,6 @@ from tests.support.publish.model_files import (
 )
 from tests.support.publish.publishing import published
 from tests.support.publish.stores import registry
-from weightline.etcd.supervisor.binary import install_once
 from weightline.publish.upload import upload
 from weightline.records.reasons import WeightlineError
 
@@ -54,9 +54,7 @@ def push(host: str, tag: str, kind: str = MANIFEST, **fields: object) -> dict:
 async def test_what_oras_pushed_arrives_as_it_was(host, origin, tmp_path):
     files = {"model.safetensors": WEIGHTS, "empty": b"", "tokenizer/vocabulary": noise(2000)}
     words = ["push", "--plain-http", f"{host}/oras:v1", "model.safetensors", "empty", "tokenizer"]
-    subprocess.run(
-        [install_once("oras", "oras"), *words], cwd=write_folder(tmp_path / "m", files), check=True
-    )
+    subprocess.run([oras_program(), *words], cwd=write_folder(tmp_path / "m", files), check=True)
     assert await published(origin, f"oci://{host}/oras:v1") == files
     assert await published(origin, f"oci://{host}/oras:v1/tokenizer") == {"vocabulary": noise(2000)}
     with pytest.raises(WeightlineError, match="404; check the repository and the tag"):

@@ -1,7 +1,8 @@
 """Earlier releases, built from the repository's history, and clusters that they have filled."""
 
 import json
-import subprocess
+import shlex
+import shutil
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -13,6 +14,7 @@ from msgspec import msgpack
 from tests.support.clusters.local import eventually, sha256_of_files, write_model
 from tests.support.clusters.real import RealCluster, real_cluster
 from tests.support.paths import REPOSITORY
+from tests.support.publish.stores import installed
 from weightline.etcd import codec
 
 RELEASES = {
@@ -34,15 +36,21 @@ LASTING = {
 }
 
 
+def built_once(release: str) -> Path:
+    """A folder in the user's cache. It is built and not only unpacked, since it has a native module."""
+    commit, python = RELEASES[release], shlex.quote(sys.executable)
+    script = f"""
+        rm -rf built
+        git -C {shlex.quote(str(REPOSITORY))} archive -o "$PWD/all.tar" {commit}
+        tar -xf all.tar
+        {python} -m uv pip install --quiet --no-deps --compile-bytecode --python {python} --target built .
+    """
+    return installed(f"release-{commit}-{sys.implementation.cache_tag}", script)
+
+
 def build(release: str, folder: Path) -> Path:
-    """The folder to put on PYTHONPATH."""
-    subprocess.run(
-        ["git", "archive", "-o", folder / "all.tar", RELEASES[release]], cwd=REPOSITORY, check=True
-    )
-    subprocess.run(["tar", "-xf", "all.tar"], cwd=folder, check=True)
-    # It is built and not only unpacked, since it has a native module of its own.
-    install = ["uv", "pip", "install", "--quiet", "--no-deps", "--python", sys.executable]
-    subprocess.run([sys.executable, "-m", *install, "--target", "built", "."], cwd=folder, check=True)
+    """Puts the release's files into the folder, and returns the folder to put on PYTHONPATH."""
+    shutil.copytree(built_once(release), folder, symlinks=True, dirs_exist_ok=True)
     return folder / "built"
 
 

@@ -20,6 +20,10 @@ _PORT_FLAGS = [
 ]
 
 
+def weed_program() -> Path:
+    return install_once("seaweedfs", "weed")
+
+
 @dataclass
 class S3Server:
     """Its own requests are unsigned, so that it can make keys that obstore cannot."""
@@ -85,7 +89,7 @@ def _serving(folder: Path, ports: dict[str, int]) -> Iterator[S3Server]:
     ]
     (folder / "s3.json").write_text(json.dumps({"identities": identities}))
     command = [
-        *(install_once("seaweedfs", "weed"), "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"),
+        *(weed_program(), "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"),
         *(
             "-master.telemetry=false",
             "-master.peers=none",

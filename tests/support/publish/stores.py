@@ -30,6 +30,14 @@ def installed(name: str, script: str) -> Path:
     return home
 
 
+def azurite_program() -> Path:
+    return installed("azurite", _AZURITE) / "node_modules/.bin/azurite-blob"
+
+
+def registry_program() -> Path:
+    return installed("registry", f"{_REGISTRY}; dpkg -x *.deb .") / "usr/bin/docker-registry"
+
+
 def free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as probe:
         return probe.getsockname()[1]
@@ -91,10 +99,9 @@ class Azurite:
 
 @contextmanager
 def azurite(folder: Path) -> Iterator[Azurite]:
-    program = installed("azurite", _AZURITE) / "node_modules/.bin/azurite-blob"
     port, key = free_port(), base64.b64encode(os.urandom(48)).decode()
     flags = ["--inMemoryPersistence", "--disableTelemetry", "--skipApiVersionCheck", "--silent"]
-    command = [program, "--blobHost", "127.0.0.1", "--blobPort", port, *flags]
+    command = [azurite_program(), "--blobHost", "127.0.0.1", "--blobPort", port, *flags]
     with serving(command, port, folder, AZURITE_ACCOUNTS=f"test:{key}"):
         yield Azurite(f"http://127.0.0.1:{port}/test", key)
 
@@ -102,11 +109,10 @@ def azurite(folder: Path) -> Iterator[Azurite]:
 @contextmanager
 def registry(folder: Path) -> Iterator[str]:
     """Gives its host and port."""
-    program = installed("registry", f"{_REGISTRY}; dpkg -x *.deb .") / "usr/bin/docker-registry"
     port = free_port()
     (folder / "config.yml").write_text(
         f"version: 0.1\nstorage: {{filesystem: {{rootdirectory: {folder}}}}}\n"
         f"http: {{addr: '127.0.0.1:{port}'}}\n"
     )
-    with serving([program, "serve", "config.yml"], port, folder):
+    with serving([registry_program(), "serve", "config.yml"], port, folder):
         yield f"127.0.0.1:{port}"

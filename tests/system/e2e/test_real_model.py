@@ -1,21 +1,17 @@
 """A model from Hugging Face, published from its snapshot folder of symbolic links."""
 
-import huggingface_hub
 import pytest
 
 from tests.support.clusters.local import sha256_of_files, weightline_json
-
-REPOSITORY = "HuggingFaceTB/SmolLM2-135M-Instruct"
+from tests.support.downloads import MODEL, model_snapshot
 
 
 @pytest.fixture
 def snapshot() -> str:
     try:
-        return huggingface_hub.snapshot_download(
-            REPOSITORY, allow_patterns=["*.json", "*.txt", "*.safetensors"]
-        )
+        return model_snapshot()
     except OSError as error:
-        pytest.skip(f"cannot download {REPOSITORY}: {error}")
+        pytest.skip(f"cannot download {MODEL}: {error}")
 
 
 def test_every_file_arrives_intact_on_three_machines(snapshot, up):

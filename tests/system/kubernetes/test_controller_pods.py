@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.clusters.local import eventually, sha256_of_files, write_model
+from tests.support.downloads import coredns_program
 from tests.support.kubernetes.controller_pods import (
     CONTROLLERS,
     COREFILE,
@@ -20,7 +21,6 @@ from tests.support.kubernetes.controller_pods import (
     volume_of,
 )
 from tests.support.kubernetes.installed_chart import CHART, DISK, Installation, empty_cluster, report
-from weightline.etcd.supervisor.binary import install_once
 from weightline.kubernetes.controller import unpack
 from weightline.records.reasons import WeightlineError
 
@@ -31,7 +31,7 @@ VERSION = "model:1"
 
 @pytest.fixture(scope="module")
 def installation() -> Iterator[Installation]:
-    coredns = install_once("coredns 1.*", "coredns")
+    coredns = coredns_program()
     with empty_cluster(
         CONTROLLERS, managers=("statefulset", "endpointslice", "persistentvolume-binder")
     ) as site:

@@ -12,15 +12,15 @@ import pytest
 import yaml
 
 from tests.support.clusters.local import eventually, publish, run_replicas, weightline
+from tests.support.downloads import prometheus_programs
 from tests.support.paths import REPOSITORY
-from tests.support.publish.stores import free_port, installed, serving
+from tests.support.publish.stores import free_port, serving
 from weightline.lab.cluster import LocalCluster
 
 DEPLOY = REPOSITORY / "deploy"
 RULES = {
     rule["alert"]: rule for rule in yaml.safe_load((DEPLOY / "alerts.yml").read_text())["groups"][0]["rules"]
 }
-_DOWNLOAD = "apt-get download prometheus || (apt-get update && apt-get download prometheus)"
 
 WAITS = "weightline_start_wait_seconds"
 REPLICAS = 'weightline_deployment_replicas{deployment="chat",kind="%s"}'
@@ -69,7 +69,7 @@ TROUBLE = {
 
 @pytest.fixture(scope="module")
 def programs() -> Path:
-    return installed("prometheus", f"{_DOWNLOAD}; dpkg -x *.deb .") / "usr/bin"
+    return prometheus_programs()
 
 
 @pytest.mark.parametrize("alert", [None, *RULES])

@@ -1,0 +1,34 @@
+# The suite in phases
+
+CI took 28 minutes on 32 cores for release 0.8.0. All 7,778 tests shared eight workers, a number chosen for clusters, and each
+worker took whole files. A sample during such a run showed about 60% of the host idle. At other moments several simulations
+started eight processes each, beside clusters whose elections time out in 500 ms.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| More workers in the one run | Not tried. Simulations would starve clusters more often |
+| Simulations at a low priority beside the clusters | Not tried. A lab's nodes have sessions of their own, among which Linux may share cores equally whatever their niceness. A starved simulation would also hit its time limit |
+| One pytest with a scheduler that weighs tests | Not tried. An xdist worker does not begin a test until it has been given the next, so it cannot be held idle |
+| One worker for each core, for all simulations | Rejected. One test takes up to 190 s of processor time, so on one core it would near its limit of 300 s |
+| Fewer garbage collections in the simulations | No gain: 45.6 s of processor time against 45.8 s, for two seeds of five scenarios. It also changed the counts of `--names` |
+| Several runs of pytest, each with its own cores and workers | Chosen |
+
+`tests/support/phases.py` has the plan. The last phase takes `tests/` less the paths of the others, so a new folder cannot be
+left out, and a test checks that each file is in exactly one phase. A phase whose pytest crashes counts as a failure.
+
+## What could fail by chance
+
+| Cause | Change |
+|---|---|
+| Simulations counted the host's cores and not their own, and ran beside clusters | They follow affinity and the cgroup's quota, and share no core with a cluster |
+| The fault suites judge deadlines in real time | Five of them get four cores each, while nothing else runs a cluster. Their limits are unchanged |
+| A test of steering slept for 3.1 s of a pause of 4 s | It runs on a fake clock |
+| One Hypothesis test had no seed, and two had the default deadline | One profile seeds all, with no deadline |
+| Programs were downloaded and old releases built within tests' time limits | `make downloads` does both first, into the user's cache |
+| etcd's release was whatever Debian had | `.ci/run` names it, and stops before any test if it differs |
+
+The pin of etcd is a check and not a way to fetch that release. Debian's archive drops a package of its testing suite once that
+is replaced, and conda-forge has no 3.5. Debian 13's 3.5.16 would stay available, but it takes the path for stale reads, which
+is not what users run.

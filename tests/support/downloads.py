@@ -1,0 +1,73 @@
+"""Installs the programs, old releases and model that the tests use, outside any test's time limit."""
+
+import argparse
+import os
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from huggingface_hub import snapshot_download
+from huggingface_hub.utils import disable_progress_bars
+
+from tests.support.clusters.releases import RELEASES, built_once
+from tests.support.kubernetes.control_plane import kubectl_program, server_program
+from tests.support.kubernetes.installed_chart import helm_program
+from tests.support.kubernetes.kubelet import node_tools
+from tests.support.origin.seaweed import weed_program
+from tests.support.publish.stores import azurite_program, installed, registry_program
+from weightline.etcd.supervisor.binary import etcd_version, find_etcd, install_old_etcd, install_once
+
+MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
+_PROMETHEUS = "apt-get download prometheus || (apt-get update && apt-get download prometheus)"
+
+
+def model_snapshot() -> str:
+    return snapshot_download(MODEL, allow_patterns=["*.json", "*.txt", "*.safetensors"])
+
+
+def oras_program() -> Path:
+    return install_once("oras", "oras")
+
+
+def coredns_program() -> Path:
+    return install_once("coredns 1.*", "coredns")
+
+
+def prometheus_programs() -> Path:
+    return installed("prometheus", f"{_PROMETHEUS}; dpkg -x *.deb .") / "usr/bin"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--etcd", metavar="RELEASE", help="fail unless the tests get this release")
+    pinned = parser.parse_args().etcd
+    disable_progress_bars()
+    downloads = {
+        "etcd": lambda: find_etcd(None),
+        "etcd 3.4": install_old_etcd,
+        "Kubernetes": lambda: server_program("kube-apiserver"),
+        "kubectl": kubectl_program,
+        "Helm": helm_program,
+        "SeaweedFS": weed_program,
+        "Azurite": azurite_program,
+        "the registry": registry_program,
+        "ORAS": oras_program,
+        "Prometheus": prometheus_programs,
+        MODEL: model_snapshot,
+    } | ({"the kubelet": node_tools, "CoreDNS": coredns_program} if os.geteuid() == 0 else {})
+    downloads |= {f"Weightline {release}": partial(built_once, release) for release in RELEASES}
+    with ThreadPoolExecutor(8) as threads:
+        begun = {name: threads.submit(download) for name, download in downloads.items()}
+    for name, download in begun.items():
+        if error := download.exception():
+            print(f"cannot install {name}, so its tests will try again: {error}", file=sys.stderr)
+    etcd = find_etcd(None)
+    release = ".".join(map(str, etcd_version(etcd)))
+    if pinned and release != pinned:
+        sys.exit(f"{etcd} is etcd {release}, not {pinned}. See docs/internals/testing.md.")
+    print(f"The tests use etcd {release}.")
+
+
+if __name__ == "__main__":
+    main()
