@@ -354,6 +354,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [deleted_pod_stays_terminating](bugs/deleted_pod_stays_terminating.md) | A waiting Pod stayed `Terminating` after the kubelet had restarted |
 | [deleted_pods_gpus_count_as_taken](bugs/deleted_pods_gpus_count_as_taken.md) | A gated Pod was told that no node had room, although Kubernetes had freed the GPUs |
 | [deletion_during_recovery_is_not_remembered](bugs/deletion_during_recovery_is_not_remembered.md) | A deletion during a recovery was not remembered |
+| [delta_beside_a_sibling_is_evicted_with_no_look](bugs/delta_beside_a_sibling_is_evicted_with_no_look.md) | The last copy of a version in memory was evicted with no look |
 | [demoted_token_keeps_its_stream](bugs/demoted_token_keeps_its_stream.md) | A demoted token kept its stream, and the gate's token relabelled plain machines |
 | [denied_key_is_called_a_loss](bugs/denied_key_is_called_a_loss.md) | A refusal of the nodes' rights was reported as a lost file |
 | [dense_module_without_weights_is_saved](bugs/dense_module_without_weights_is_saved.md) | A Dense module with no weights was saved |
@@ -767,6 +768,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [read_only_folder_defeats_cache_cap](bugs/read_only_folder_defeats_cache_cap.md) | Without root, a folder's mode defeated the cache cap or the survey |
 | [reasons_name_another_teams_start](bugs/reasons_name_another_teams_start.md) | A team was shown the id of another's start, and the name of another's base |
 | [reboot_deletes_pods_on_a_version_in_memory](bugs/reboot_deletes_pods_on_a_version_in_memory.md) | A reboot got Pods on a version in memory deleted as damaged |
+| [reboot_takes_a_release_whose_base_was_evicted](bugs/reboot_takes_a_release_whose_base_was_evicted.md) | A reboot took a version in memory whose base was evicted |
 | [reboot_with_a_new_address_is_refused](bugs/reboot_with_a_new_address_is_refused.md) | A machine that rebooted with a new address, store or order of cards was refused |
 | [recalled_detach_never_unloads](bugs/recalled_detach_never_unloads.md) | A detach that came to light after a restore unloaded nothing |
 | [referee_lets_any_damaged_server_be_stopped](bugs/referee_lets_any_damaged_server_be_stopped.md) | The simulation's referee let an agent stop any server on wrong bytes |

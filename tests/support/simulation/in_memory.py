@@ -7,12 +7,30 @@ from random import Random
 from tests.support.policy.custody import MB
 from tests.support.policy.rebuilding import weights_of
 from tests.support.simulation.rebuilds import COLD, RELEASES, STEPS, World
+from weightline.policy.agent.disk_usage import Copy
+from weightline.policy.agent.store import Store
 from weightline.records import commands
 
 
 class VolatileWorld(World):
+    def _outlasting(self) -> dict[tuple[Store, Copy], int]:
+        """The releases in memory that the disk could make again, each with the damage found so far."""
+        stores = (node.agent.state.store for node in self.nodes.values())
+        return {
+            (store, copy): store.damaged_files
+            for store in stores
+            for version, copy in store.usage.in_memory.items()
+            if store.listed(version) and version in store.usage.made_from
+        }
+
     def step(self) -> None:
+        before = self._outlasting()
         super().step()
+        stores = [node.agent.state.store for node in self.nodes.values()]
+        for store, copy in (each for each in before.keys() - self._outlasting().keys() if each[0] in stores):
+            has_failed = any(delta.has_failed for delta in store.usage.deltas.values())
+            is_excused = has_failed or store.damaged_files > before[store, copy]
+            assert is_excused or store.listed(copy.version) is not copy, "a release has outlived its base"
         for name, inventory in self.state.inventories.items():
             self.counts["steps with a release in memory"] += bool(inventory.in_memory)
             volatile = (version for version in inventory.in_memory if not inventory.outlasts_reboot(version))
@@ -76,10 +94,14 @@ class VolatileWorld(World):
         assert self.holders(last) or not kept, "a kept release is lost"
 
     def _crowd(self, name: str) -> None:
+        """As under an agent of 0.8.0, which evicted a base alone."""
+        usage = self.nodes[name].agent.state.store.usage
+        usage.made_with = lambda _: []
         others = ["hot:0", *(each.version for each in COLD)][: self.rng.choice([0, 2, 4])]
         starts = tuple(self.start(version, name) for version in others)
         self.run(3)
         self.submit(commands.StopStarts(starts))
+        del usage.made_with
 
     def _cut_power(self, name: str) -> None:
         self.note_kept(name)

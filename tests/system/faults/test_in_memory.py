@@ -20,13 +20,13 @@ def test_no_fault_gives_a_server_wrong_bytes_or_makes_a_later_release_reach_the_
 
 def test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_power_cut_without_the_origin(tmp_path):
     base = weights("bf16", SIZE, 1)
-    for name, data in {"hot:0": base, "hot:1": nudged(base, 0.02, 2), "cold:0": base[::-1]}.items():
+    for name, data in {"hot:0": base, "hot:1": nudged(base, 0.02, 2)}.items():
         (tmp_path / name).mkdir()
         (tmp_path / name / "a.bin").write_bytes(data)
         (tmp_path / name / "step").write_text(name)
     with scratch_folder(Path(gettempdir())) as folder:
         lab = LocalCluster(folder)
-        lab.up(machines=1, controllers=1, disk_bytes=int(1.4 * SIZE), memory_bytes=MEMORY_BYTES)
+        lab.up(machines=1, controllers=1, disk_bytes=int(2.4 * SIZE), memory_bytes=MEMORY_BYTES)
         with lab.client() as client:
 
             def serve(version: str) -> str:
@@ -40,11 +40,12 @@ def test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_power_cut_wit
                 return {copy.version: copy.in_memory for copy in client.copies()}
 
             delta = {"base": "hot:0", "base_dir": tmp_path / "hot:0", "in_memory": True}
-            for version, options in {"hot:0": {}, "hot:1": delta, "cold:0": {}}.items():
+            for version, options in {"hot:0": {}, "hot:1": delta}.items():
                 client.publish(version, tmp_path / version, warm=0, **options)
                 serve(version)
-            serve("hot:1")
-            eventually(lambda: copies() == {"hot:1": True, "cold:0": False})
+            client.retire("hot:0")
+            client.purge("hot:0")
+            eventually(lambda: copies() == {"hot:1": True})
             client.warm("hot:1", 1, keep=True)
             eventually((lab.layout.disk("m0") / layout.copy_path(layout.backing_of("hot:1"))).exists)
             lab.fault("kill", "origin")

@@ -7,14 +7,16 @@ import pytest
 from tests.support.agent.fake_agent import manifest_of
 from tests.support.agent.fake_disk import Weights
 from tests.support.policy.custody import MB
-from tests.support.policy.rebuilding import Releases, release, weights_of
+from tests.support.policy.rebuilding import Releases, delta_between, release, weights_of
 from weightline.policy.agent import actions, events
 from weightline.policy.agent.in_memory import IDLE_S, MOST_DELTAS
+from weightline.policy.agent.layout import DiskBudget
 from weightline.records import commands
 from weightline.records.deadlines import Deadline
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code
 from weightline.records.starts import State
+from weightline.records.versions import Terms
 
 SIZE = release(0).bytes
 COLD = [manifest_of(f"cold:{n}", **{f"cold{n}": 200 * MB}) for n in range(4)]
@@ -103,12 +105,54 @@ def test_a_wrong_delta_ends_the_chain():
     assert [roll(cluster, f"hot:{number}") for number in range(4)] == [False, True, False, True]
 
 
-def test_a_start_that_has_no_other_room_takes_the_base():
+def test_an_idle_release_goes_with_its_base_once_both_are_confirmed_elsewhere():
+    cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
+    for version in ("hot:0", "hot:1", "cold:0"):
+        cluster.cache(version, "m0")
+    assert cluster.nodes["m0"].held == {"cold:0"} and not cluster.nodes["m0"].agent.disk.memory
+    assert {("m0", "hot:0"), ("m0", "hot:1")} <= {*cluster.origin_reads}
+
+
+def test_a_release_that_is_served_leases_its_base_and_so_outlasts_a_reboot():
     cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
     cluster.cache("hot:0", "m0")
-    cluster.cache("hot:1", "m0")
-    cluster.cache("cold:0", "m0")
-    assert cluster.nodes["m0"].held == {"hot:1", "cold:0"}
+    served = cluster.start("hot:1", "m0")
+    cluster.run(2)
+    cluster.nodes["m0"].agent.tell(events.CapChanged(100 * MB))
+    cluster.run(15)
+    assert cluster.latest(served).state is State.RUNNING
+    cluster.origin_is_away = True
+    assert cluster.state.inventories["m0"].outlasts_reboot("hot:1")
+    assert is_made_after_a_reboot(cluster, "hot:1")
+
+
+def test_a_release_whose_changed_file_a_sibling_has_is_not_given_up_after_a_loss_that_nobody_knows_of():
+    base, sibling, other, last = (
+        manifest_of(f"p:{n}", **dict.fromkeys(files, 100 * MB))
+        for n, files in enumerate([("x1", "y1"), ("x2", "y1"), ("x2", "y3"), ("x2", "y2")])
+    )
+    huge = manifest_of("huge:1", huge=DiskBudget.of_cap(700 * MB).store_bytes - MB)
+    cluster = Releases(1, base, huge, count=0, cap_bytes=700 * MB)
+    cluster.memory_bytes = 250 * MB
+    cluster.restart("m0")
+    cluster.run(1)
+    for made, of in ((sibling, base), (last, base), (other, sibling)):
+        terms = Terms(in_memory=made is not sibling)
+        cluster.submit(commands.SaveVersion(made, 1, warm=0, terms=terms, delta=delta_between(of, made)))
+        cluster.models[made.version] = made
+    for each in (sibling, base, last):
+        cluster.cache(each.version, "m0")
+    cluster.submit(commands.RetireVersion(base.version))
+    cluster.submit(commands.PurgeVersion(base.version))
+    cluster.run(5)
+    assert cluster.nodes["m0"].held == {sibling.version, last.version}
+    cluster.lost |= {"y2", "to-y2"}
+    for version in (other.version, "huge:1"):
+        start = cluster.start(version, "m0")
+        cluster.run(15)
+        cluster.submit(commands.StopStarts((start,)))
+        cluster.run(1)
+    assert is_made_after_a_reboot(cluster, last.version)
 
 
 @pytest.mark.parametrize("releases", [1, 2])
@@ -184,9 +228,8 @@ def test_an_idle_release_gives_way_in_a_tmpfs_that_is_smaller_than_the_budget():
 
 @pytest.mark.parametrize("why", ["asked", "lost"])
 def test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_reboot(why):
-    cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
-    for version in ("hot:0", "hot:1", "cold:0"):
-        cluster.cache(version, "m0")
+    cluster, start = serving_with_no_base()
+    cluster.submit(commands.StopStarts((start,)))
     keep(cluster, "hot:1", why)
     cluster.run(30)
     cluster.origin_is_away = True
@@ -197,9 +240,13 @@ def test_a_release_that_is_kept_after_its_base_has_gone_outlasts_a_reboot(why):
 
 
 def serving_with_no_base() -> tuple[Releases, str]:
+    """As an agent of 0.8.0 could leave its disk: it evicted the base alone."""
     cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
+    cluster.nodes["m0"].agent.state.store.usage.made_with = lambda _: []
     for version in ("hot:0", "hot:1", "cold:0"):
         cluster.cache(version, "m0")
+    del cluster.nodes["m0"].agent.state.store.usage.made_with
+    assert cluster.nodes["m0"].held == {"hot:1", "cold:0"}
     return cluster, cluster.start("hot:1", "m0")
 
 
@@ -394,29 +441,3 @@ def test_a_purge_removes_what_a_crash_has_left_of_a_delta_or_a_backing(folder):
     purge(cluster, 1)
     cluster.run(2)
     assert f"staging/{folder}/head" not in disk.files()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a spare is written only into free room")
-def test_a_release_that_is_served_with_no_base_is_written_in_place_of_an_idle_copy():
-    cluster, _ = serving_with_no_base()
-    cluster.run(5)
-    cluster.start("cold:1", "m0")
-    cluster.run(5)
-    cluster.origin_is_away = True
-    assert cluster.state.inventories["m0"].outlasts_reboot("hot:1")
-    assert is_made_after_a_reboot(cluster, "hot:1")
-
-
-def test_a_served_release_with_no_base_takes_no_room_from_a_server_that_is_being_replaced():
-    cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
-    for version in ("hot:0", "hot:1"):
-        cluster.cache(version, "m0")
-    first = cluster.start("cold:0", "m0")
-    cluster.run(2)
-    served = cluster.start("hot:1", "m0")
-    cluster.run(2)
-    cluster.submit(commands.StopStarts((first,)))
-    cluster.run(5)
-    second = cluster.start("cold:0", "m0")
-    cluster.run(5)
-    assert [cluster.latest(each).state for each in (served, second)] == [State.RUNNING] * 2

@@ -21,15 +21,15 @@ from weightline.records.manifests import Manifest
 class Backings:
     def __init__(self, evictor: Evictor) -> None:
         self._evictor = evictor
-        self._spare: set[str] = set()
+        self._unkept: set[str] = set()
         """The releases that were sound and not kept when last seen. Their backings go when they do."""
 
     def review(self, stages: Stages, needs: Needs, baseless: Collection[str]) -> Iterator[Manifest]:
         """Yields the copies to make from what the machine has: backings, and the releases that they back."""
-        usage, was_spare, self._spare = stages.usage, self._spare, set()
+        usage, was_unkept, self._unkept = stages.usage, self._unkept, set()
         for version, each in usage.in_memory.items():
             if each.stage is Stage.LISTED and not self._evictor.is_kept(version, needs):
-                self._spare.add(version)
+                self._unkept.add(version)
                 # Only into room that nobody wants, or it and other copies would evict each other in turn.
                 is_due = version in baseless and backing_of(version) not in usage.copies
                 is_due = is_due and all(wanted in usage.copies for wanted in (*needs.awaited, *needs.ahead))
@@ -44,8 +44,8 @@ class Backings:
                 # As on a file system with no hard links. The repair then copies its files.
                 yield from () if copy else [manifest]
             elif backing.stage is not Stage.LISTED:
-                self._spare |= set() if copy else was_spare & {version}
-            elif (copy.stage is Stage.LISTED and not copy.in_memory) if copy else version in was_spare:
+                self._unkept |= set() if copy else was_unkept & {version}
+            elif (copy.stage is Stage.LISTED and not copy.in_memory) if copy else version in was_unkept:
                 stages.evict(Eviction([], [backing]))
             elif not copy:
                 stages.bequeath(backing, manifest)

@@ -256,6 +256,9 @@ class DiskUsage:
     def memory_bytes(self) -> int:
         return sum(copy.manifest.bytes for copy in self.in_memory.values())
 
+    def is_listed(self, copy: Copy) -> bool:
+        return copy.stage is Stage.LISTED and self.copies.get(copy.version) is copy
+
     def backings(self) -> list[Copy]:
         return [copy for name, copy in self.deltas.items() if layout.is_backing(name)]
 
@@ -358,11 +361,15 @@ class DiskUsage:
         manifests |= {
             self.remains[n].manifest.version: self.remains[n].manifest for n in names if n in self.remains
         }
-        going = set(eviction.copies)
-        made = [version for version, sources in self.made_from.items() if not going.isdisjoint(sources)]
+        made = self.made_with(eviction.copies)
         manifests |= {version: self.copies[version].manifest for version in made if version in self.copies}
         known = {version: manifest for version, manifest in manifests.items() if manifest.files}
         return dict.fromkeys([*map(layout.version_in, names), *manifests, *made]) | known
+
+    def made_with(self, copies: Iterable[Copy]) -> list[str]:
+        """The versions that the disk could not make without all of these."""
+        going = set(copies)
+        return [version for version, sources in self.made_from.items() if not going.isdisjoint(sources)]
 
     def with_sources(self, versions: Collection[str]) -> set[str]:
         """These, and the copies from which the disk could make them again."""

@@ -38,8 +38,8 @@ class Evictor:
         self.stuck: dict[str, float] = {}
         """By name: folders that could not be removed, and when to try again."""
         self.cramped_until = -inf
-        self.beneath_kept: set[str] = set()
-        """The bases and deltas that are all that the disk has of a kept copy, until it has a backing."""
+        self.beneath_leased: set[str] = set()
+        """The bases and deltas that are all that the disk has of a release in memory that has a lease."""
         self._stages = stages
         self._leases = leases
         self._last_copies = last_copies
@@ -63,9 +63,9 @@ class Evictor:
         if is_backing(version) and version in self._usage.copies:
             # A release that is withdrawn or lost has no lease of its own, and needs its backing most.
             release = self._usage.copies.get(backed_by(version))
-            return not (release and release.stage is Stage.LISTED) or self.is_kept(release.version, needs)
+            return not (release and release.stage is Stage.LISTED) or self.has_lease(release.version, needs)
         of_start = version in needs.pinned or version in needs.awaited
-        return of_start or self.is_kept(version, needs) or version in self.beneath_kept
+        return of_start or self.is_kept(version, needs) or version in self.beneath_leased
 
     def is_kept(self, version: str, needs: Needs) -> bool:
         return version in self._leases.versions or version in needs.wants.protect
@@ -123,8 +123,7 @@ class Evictor:
             unconfirmed = self._last_copies.unconfirmed(doubtful, now, self._leases.is_alone(now))
             if not (eviction and unconfirmed) and (needs.guided or not doubtful):
                 staying = self._usage.with_sources(unconfirmed)
-                self.release(chosen := chosen.where(lambda version: version not in staying), needs)
-                self._stages().evict(chosen)
+                self.evict(chosen.where(lambda version: version not in staying), needs)
                 self._launch_job = max(self._stages().removals) if lack else self._launch_job
             elif lack and (self._last_copies.late(now) or not needs.guided):
                 self.cramped_until = now + CRAMPED_S
@@ -149,8 +148,7 @@ class Evictor:
             staying = self._usage.with_sources(
                 self._last_copies.unconfirmed(self._usage.at_stake(purged), now)
             )
-            self.release(going := purged.where(lambda version: version not in staying), needs)
-            self._stages().evict(going)
+            self.evict(purged.where(lambda version: version not in staying), needs)
 
     def evict_ripe(self, eviction: Eviction, needs: Needs, now: float) -> Room:
         """Evicts the part whose confirmations would lapse while others are awaited, and returns its room."""
@@ -160,16 +158,23 @@ class Evictor:
         unripe = [v for v in self._usage.at_stake(ripe) if not self._last_copies.may_go(v, now)]
         staying = self._usage.with_sources(unripe)
         ripe = ripe.where(lambda version: version not in staying)
-        self.release(ripe, needs)
-        self._stages().evict(ripe)
+        self.evict(ripe, needs)
         return total_of(copy.own for copy in ripe.copies)
 
-    def release(self, eviction: Eviction, needs: Needs) -> None:
+    def evict(self, eviction: Eviction, needs: Needs) -> None:
+        self._stages().evict(self.release(eviction, needs))
+
+    def release(self, eviction: Eviction, needs: Needs) -> Eviction:
+        """Gives all that is to go. A release in memory goes with any of its sources."""
+        made = filter(None, map(self._usage.in_memory.get, self._usage.made_with(eviction.copies)))
+        tied = [c for c in made if c not in eviction.copies and not self.has_lease(c.version, needs)]
+        eviction = Eviction(eviction.leftovers, [*tied, *eviction.copies])
         if leased := [copy.version for copy in eviction.copies if self.has_lease(copy.version, needs)]:
             raise RuntimeError(f"{leased} were chosen for eviction although they have leases")
         for copy in eviction.copies:
             self.count += copy.committed
             self._on_evicted(copy.version)
+        return eviction
 
     def kept_leftovers(self, needs: Needs) -> set[str]:
         """The leftovers that must stay: stuck, leased, or the last of what the origin has lost."""

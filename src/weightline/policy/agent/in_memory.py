@@ -7,6 +7,7 @@ from math import inf
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
 from weightline.policy.agent.eviction import Evictor
 from weightline.policy.agent.last_copies import LastCopies
+from weightline.policy.agent.latent import LatentVersions
 from weightline.policy.agent.layout import backing_of, is_backing
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.recipes import ingredients
@@ -31,7 +32,9 @@ ON_RULED_OUT_S = 3600.0
 class InMemory:
     """A release is rebuilt in memory if it may be, and if there is room. Otherwise it goes to the disk."""
 
-    def __init__(self, evictor: Evictor, last_copies: LastCopies, capacity_bytes: int) -> None:
+    def __init__(
+        self, evictor: Evictor, last_copies: LastCopies, latent: LatentVersions, capacity_bytes: int
+    ) -> None:
         self.refused: set[str] = set()
         """Wanted versions that must go to the disk after all."""
         self.crowded: set[str] = set()
@@ -43,6 +46,7 @@ class InMemory:
         self.locked_bytes: Callable[[], int] = int
         self._evictor = evictor
         self._last_copies = last_copies
+        self._latent = latent
         self._capacity_bytes = capacity_bytes
         self._recalled: set[str] = set()
         """Releases that were asked for beside a later one. Dropped early, they would be asked for again."""
@@ -59,7 +63,7 @@ class InMemory:
             self._sources[version] = known if is_current else _sources_of(usage, manifest)
 
     def sources(self, usage: DiskUsage, needs: Needs, now: float) -> set[str]:
-        """The bases and deltas that the releases in memory lease."""
+        """The bases and deltas of the releases in memory. A release that has a lease extends it to them."""
         self.trace(usage)
         for version in self._sources:
             copy = usage.copies.get(version)
@@ -71,8 +75,9 @@ class InMemory:
                 self.kept[version] = min(self.kept[version], now + LEASE_RETURNS_S)
         self.kept = {v: until for v, until in self.kept.items() if v in self._sources and now <= until}
         written = {copy.version for copy in usage.backings() if copy.stage is Stage.LISTED}
-        unbacked = (self._sources[version] for version in self.kept if backing_of(version) not in written)
-        self._evictor.beneath_kept = {copy.version for copy in chain(*filter(_have_not_failed, unbacked))}
+        leased = [v for v in self._sources if v in self.kept or v in needs.pinned or v in needs.awaited]
+        unbacked = (self._sources[version] for version in leased if backing_of(version) not in written)
+        self._evictor.beneath_leased = {copy.version for copy in chain(*filter(_have_not_failed, unbacked))}
         freed = {version for version in self._on_purged if backing_of(version) in written}
         return {copy.version for v, sources in self._sources.items() if v not in freed for copy in sources}
 
@@ -82,7 +87,7 @@ class InMemory:
         for version, copy in usage.in_memory.items():
             backing, sources = usage.copies.get(backing_of(version)), self._sources.get(version, [])
             for each in ([backing] if backing else [], sources) if copy.stage is Stage.LISTED else ():
-                if each and _have_not_failed(each) and all(_is_listed(usage, source) for source in each):
+                if each and _have_not_failed(each) and all(map(usage.is_listed, each)):
                     found.setdefault(version, each)
         return found
 
@@ -124,7 +129,7 @@ class InMemory:
             if not victims:
                 return False
         idle.sort(
-            key=lambda copy: _leaves_sources(usage, copy) or self._last_copies.may_go(copy.version, now)
+            key=lambda copy: self._leaves_sources(usage, copy) or self._last_copies.may_go(copy.version, now)
         )
         room_bytes = self._capacity_bytes - self.locked_bytes() - usage.memory_bytes
         while room_bytes + _bytes(victims) < manifest.bytes:
@@ -162,12 +167,16 @@ class InMemory:
         idle_s = IDLE_S if usage.memory_bytes <= self._capacity_bytes else 0.0
         going += [copy for copy in idle if now >= copy.used_at + idle_s and copy not in going]
         going = self._free_to_go(going, usage, now)
-        self._evictor.release(Eviction([], going), needs)
-        stages.evict(Eviction([], going))
+        self._evictor.evict(Eviction([], going), needs)
+
+    def _leaves_sources(self, usage: DiskUsage, copy: Copy) -> bool:
+        """Whether nothing is lost with it: the disk can make it again, and custody protects that."""
+        can_be_made = copy.version in usage.made_from and self._latent.would_remain(copy.version, usage)
+        return not copy.precious or (can_be_made and backing_of(copy.version) not in usage.copies)
 
     def _free_to_go(self, copies: list[Copy], usage: DiskUsage, now: float) -> list[Copy]:
         """One that would leave nothing behind goes as a copy on the disk does. This asks about those."""
-        last = {copy.version: copy.manifest for copy in copies if not _leaves_sources(usage, copy)}
+        last = {copy.version: copy.manifest for copy in copies if not self._leaves_sources(usage, copy)}
         unconfirmed = self._last_copies.unconfirmed(last, now) if last else []
         return [copy for copy in copies if copy.version not in unconfirmed]
 
@@ -177,17 +186,6 @@ class InMemory:
         idle = (copy for copy in copies if not self._evictor.has_lease(copy.version, needs))
         idle = (copy for copy in idle if copy.version not in self.kept)
         return sorted(idle, key=lambda copy: -copy.used_at)
-
-
-def _is_listed(usage: DiskUsage, copy: Copy) -> bool:
-    return copy.stage is Stage.LISTED and usage.copies.get(copy.version) is copy
-
-
-def _leaves_sources(usage: DiskUsage, copy: Copy) -> bool:
-    """Whether nothing is lost with it. Its backing would go too."""
-    sources = usage.made_from.get(copy.version, ())
-    stay = all(_is_listed(usage, each) and not is_backing(each.version) for each in sources)
-    return not copy.precious or (bool(sources) and stay)
 
 
 def _has_any(manifest: Manifest, digests: set[str]) -> bool:

@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from weightline.policy.agent.disk_usage import Copy, DiskUsage, Stage
 from weightline.policy.agent.recipes import usable_deltas
-from weightline.records.names import target_of
+from weightline.records.names import delta_name, target_of
 
 
 class LatentVersions:
@@ -31,3 +31,9 @@ class LatentVersions:
                 latent[version] = sources
         self.names = tuple(sorted(latent))
         return latent
+
+    def would_remain(self, version: str, usage: DiskUsage) -> bool:
+        """Whether a release would be among them once it has left memory."""
+        delta = usage.deltas.get(delta_name(version))
+        sources = self._usable.get(delta, ()) if delta and delta.manifest.in_memory else ()
+        return bool(sources) and all(map(usage.is_listed, sources))

@@ -63,11 +63,16 @@ def usable_deltas(usage: DiskUsage) -> dict[Copy, dict[Copy, None]]:
         holders = (copy for file in usage.by_digest.get(digest, ()) if file.whole for copy in file.holders)
         return next(({copy: None} for copy in holders if copy in on_disk), made.get(digest))
 
+    def reads_for(hop: Hop) -> list[dict[Copy, None] | None]:
+        """A hop needs no base if another version has its target."""
+        bases = [*map(read_for, hop.bases)]
+        return bases if all(bases) else [read_for(hop.target.digest)]
+
     usable: dict[Copy, dict[Copy, None]] = {}
     waiting = sorted((copy for copy in listed if copy.manifest.hops), key=lambda copy: copy.used_at)
     while True:
         for delta in waiting:
-            reads = [read_for(base) for hop in delta.manifest.hops for base in hop.bases]
+            reads = [read for hop in delta.manifest.hops for read in reads_for(hop)]
             if all(reads):
                 usable[delta] = {delta: None} | {copy: None for each in reads for copy in each or ()}
                 made |= {hop.target.digest: usable[delta] for hop in delta.manifest.hops}

@@ -113,8 +113,8 @@ class Store:
             self.last_copies,
             lambda version: self._repairs.pop(version, None),
         )
-        self.in_memory = InMemory(self.evictor, self.last_copies, memory_bytes)
         self.latent = LatentVersions()
+        self.in_memory = InMemory(self.evictor, self.last_copies, self.latent, memory_bytes)
         self._backings = Backings(self.evictor)
 
     @property
@@ -346,6 +346,7 @@ class Store:
     def _use_memory(self, needs: Needs, now: float) -> Needs:
         """Gives the needs with the leases of the releases in memory."""
         if not (needs.rebuilds or self.usage.deltas or self.usage.in_memory or self.in_memory.kept):
+            self.evictor.beneath_leased.clear()
             return needs
         self.in_memory.trace(self.usage)
         self._trace_sources()
@@ -523,7 +524,7 @@ class Store:
                 freed = total_of(copy.room for copy in eviction.copies if lack)
                 for attempt in attempts:
                     attempt.lack, attempt.freed = None, attempt.freed.plus(freed)
-                self.evictor.release(eviction, needs)
+                eviction = self.evictor.release(eviction, needs)
                 self.room.review_at = now if eviction.copies else self.room.review_at
                 self._repairs |= {manifest.version: manifest for manifest in kin}
                 copies = {
