@@ -246,6 +246,9 @@ async def _change_header(catalog: Catalog, change: Callable[[codec.Header], code
         stored = await etcd.get(codec.HEADER_KEY, await etcd.latest_revision(2.0)) or b""
         header = codec.decode_header(stored)
         changed = change(header)
+        is_growing = len(header.membership.everyone) == 1 and changed.membership != header.membership
+        if is_growing and catalog.replica.before_growing:
+            await catalog.replica.before_growing(changed.membership)
         if changed == header or await etcd.swap(
             codec.HEADER_KEY, stored, codec.seal(codec.HEADER_KEY, changed)
         ):

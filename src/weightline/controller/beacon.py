@@ -17,9 +17,12 @@ from weightline.common import checked_json
 from weightline.etcd.gossip import Membership
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket
+from weightline.records.reasons import Code, WeightlineError
 
 LOOK_EVERY_S = 1.0
 PATIENCE_S = 2.0
+CLOSED_PATIENCE_S = 10.0
+"""For a sole controller, which a slow origin would otherwise keep closed."""
 LATE_NEWS_S = 10.0
 """A later generation has been lost if no controller tells of it so long after it was read."""
 
@@ -40,16 +43,18 @@ class Beacon:
     async def run(self) -> None:
         rejoin, has_looked = self._replica.rejoin, False
         while True:
-            if rejoin.absent(now := monotonic()) or rejoin.is_left_behind(now) or not has_looked:
+            if rejoin.awaits_origin:
+                has_looked |= await self.look(CLOSED_PATIENCE_S)
+            elif rejoin.absent(now := monotonic()) or rejoin.is_left_behind(now) or not has_looked:
                 has_looked |= await self.look()
             if (fence := self._catalog.fence) and fence.leader == rejoin.name:
                 await self.tell()
             await asyncio.sleep(LOOK_EVERY_S)
 
-    async def look(self) -> bool:
+    async def look(self, patience_s: float = PATIENCE_S) -> bool:
         """Passes on to the replica what the origin says, and returns whether that answered in time."""
         with _whatever_the_origin_does():
-            async with asyncio.timeout(PATIENCE_S):
+            async with asyncio.timeout(patience_s):
                 if self._cluster():
                     self._replica.rejoin.hear_of((await self._read()).values())
                     return True
@@ -65,6 +70,16 @@ class Beacon:
                 if is_latest and (own != self._told or self._rivals) and self._cluster():
                     await self._write(own)
                     self._told = own
+
+    async def foretell(self, grown: Membership) -> None:
+        """Comes before the commit, so that no other controller has a write of which the origin is unaware."""
+        if self._cluster():
+            content = checked_json.encode(replace(grown, generation=self._catalog.generation))
+            try:
+                await self._bucket.put(f"{self._folder}/{layout.new_id()}", content)
+            except WeightlineError as error:
+                message = f"a cluster of one controller gains another only once the origin knows: {error}"
+                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
 
     async def announce_generation(self) -> None:
         """If a majority was left out, it has had the time to read of that when this returns."""

@@ -19,6 +19,7 @@ from weightline.controller.lasting_lists import LastingLists
 from weightline.controller.sessions.revocations import proved_by
 from weightline.controller.submitter import Submitter
 from weightline.etcd import lasting
+from weightline.etcd.gossip import Membership
 from weightline.etcd.lasting import Cordon, Detached, Finding, Kept, Lasting, Serial, Setting
 from weightline.etcd.restored_deployments import late_recalls
 from weightline.origin import neighbours
@@ -90,6 +91,7 @@ class Recovery:
         self._recalled = asyncio.Event()
         self.beacon = Beacon(catalog, origin.bucket, self._id_at_origin)
         catalog.replica.before_opening_alone = self._look_for_other_controllers
+        catalog.replica.before_growing = self._foretell_growth
         origin.bucket.check_writable = lambda: self.refuse_in_drill("write to the origin")
 
     async def run(self) -> None:
@@ -224,7 +226,19 @@ class Recovery:
 
     async def _look_for_other_controllers(self) -> None:
         await self._recalled.wait()
-        await self.beacon.look()
+        if self._id_at_origin():
+            await self.beacon.look()
+        else:
+            self._catalog.replica.rejoin.awaits_origin = False
+
+    async def _foretell_growth(self, grown: Membership) -> None:
+        if self._is_guest and len(grown.members) > 1:
+            message = (
+                "a guest of one controller cannot gain another, since it has no origin to tell that "
+                "controller's old folders of it; make the guest anew with three or five"
+            )
+            raise WeightlineError(Code.CONFLICT, message)
+        await self.beacon.foretell(grown)
 
     def _heard_ids(self) -> list[str]:
         heard = self._catalog.replica.rejoin.audible(monotonic()).values()

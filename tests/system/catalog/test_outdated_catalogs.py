@@ -3,8 +3,11 @@
 import shutil
 import signal
 
+import pytest
+
 from tests.support.clusters.local import eventually
 from tests.support.clusters.real import RealCluster, real_cluster
+from tests.support.clusters.restoring import refusal
 from weightline.client import ClusterFile
 from weightline.client.catalog import CatalogClient
 from weightline.records.reasons import WeightlineError
@@ -23,7 +26,17 @@ def notices(client: CatalogClient) -> str:
         return ""
 
 
-def test_a_controller_does_not_open_alone_on_a_folder_from_before_the_cluster_grew() -> None:
+def is_open(client: CatalogClient) -> bool:
+    try:
+        return client.catalog().open
+    except WeightlineError:
+        return False
+
+
+@pytest.mark.parametrize("origin_is_away", [False, True])
+def test_a_controller_does_not_open_alone_on_a_folder_from_before_the_cluster_grew(
+    origin_is_away: bool,
+) -> None:
     with real_cluster(controllers=1) as cluster:
         home, snapshot = cluster.root / "c0", cluster.root / "snapshot"
         eventually(lambda: any(home.glob("*/lasting.json")))
@@ -36,10 +49,46 @@ def test_a_controller_does_not_open_alone_on_a_folder_from_before_the_cluster_gr
         cluster.stop("c0")
         shutil.rmtree(home)
         snapshot.rename(home)
+        if origin_is_away:
+            cluster.stop("origin")
         cluster.start("controller", "c0")
         with client_of(cluster, "c0") as c0:
+            if origin_is_away:
+                eventually(lambda: "the origin" in notices(c0) or is_open(c0))
+                assert not c0.catalog().open
+                cluster.start("origin", "origin")
             eventually(lambda: "waiting for c1" in notices(c0))
             assert not c0.catalog().open
+
+
+def test_a_sole_controller_opens_on_the_word_of_the_origin_or_an_operator() -> None:
+    with real_cluster(controllers=1) as cluster, client_of(cluster, "c0") as c0:
+        eventually(lambda: any(cluster.root.glob("c0/*/lasting.json")))
+        generation = c0.catalog().generation
+
+        def restart_without_origin() -> None:
+            cluster.stop("origin")
+            cluster.stop("c0")
+            cluster.start("controller", "c0")
+            eventually(lambda: "waiting for the origin" in notices(c0))
+
+        restart_without_origin()
+        cluster.start("origin", "origin")
+        eventually(lambda: is_open(c0))
+        assert c0.catalog().generation == generation
+        restart_without_origin()
+        assert c0.accept_loss(["c0"]).generation > generation and is_open(c0)
+        why = refusal(cluster, "catalog", "add", cluster.host("c1"), "--dir", cluster.setup)
+        assert "only once the origin knows" in why and len(c0.catalog().replicas) == 1
+
+
+def test_a_guest_of_one_controller_opens_alone_and_does_not_grow() -> None:
+    with real_cluster(controllers=1, init=["--guest"]) as cluster:
+        eventually(lambda: any(cluster.root.glob("c0/*/lasting.json")))
+        cluster.stop("c0")
+        cluster.start("controller", "c0")
+        cluster.await_voters()
+        assert "cannot gain" in refusal(cluster, "catalog", "add", cluster.host("c1"), "--dir", cluster.setup)
 
 
 def test_a_controller_does_not_open_on_a_folder_from_before_a_restore() -> None:

@@ -98,6 +98,8 @@ class Rejoin:
         """Set when so many are empty or old that a write may be gone, and only an operator can go on."""
         self.generation_elsewhere = 0
         """The latest that the origin has told of. An absent controller may be running it."""
+        self.awaits_origin = False
+        """A sole replica has no fellow to say that its disk is old, so it opens only on the origin's word."""
         self.stretch = 1.0
         """News lasts, and elections may take, this many times longer than usual."""
         self._new_run_id = new_run_id
@@ -132,6 +134,7 @@ class Rejoin:
 
     def hear_of(self, lists: Collection[Membership]) -> None:
         """Takes the lists of controllers that leaders have left at the origin."""
+        self.awaits_origin = False
         self.generation_elsewhere = max((each.generation for each in lists), default=0)
         for each in lists if self.own.generation else ():
             is_listed = any(member.name == self.name for member in each.members)
@@ -235,7 +238,8 @@ class Rejoin:
             return None
         if self.own.position is None:
             return Survey()
-        if self.is_left_behind(now) and not override:
+        self.awaits_origin &= len(self.own.membership.everyone) == 1 and generation != self._ordered
+        if (self.awaits_origin or self.is_left_behind(now)) and not override:
             self.lost_disks = tuple(names)
             return None
         if self.own.ballot and self.own.ballot.resumers:

@@ -14,7 +14,7 @@ from weightline.common.config import ControllerConfig, MemberConfig
 from weightline.common.files import sync, write_secret
 from weightline.etcd import codec, lasting
 from weightline.etcd.client import Etcd, UnavailableError, being_cancelled
-from weightline.etcd.gossip import ReplicaNews, ReplicaPhase
+from weightline.etcd.gossip import Membership, ReplicaNews, ReplicaPhase
 from weightline.etcd.history_check import check_history
 from weightline.etcd.reconciling import Restoration
 from weightline.etcd.supervisor import applied, remembered, repair, revocation, wal
@@ -98,7 +98,9 @@ class Replica:
         self.on_news: Callable[[], None] = lambda: None
         """Called when `describe` has changed."""
         self.before_opening_alone: Callable[[], Awaitable[object]] | None = None
-        """Gives witnesses a moment to say that the cluster has grown since this disk was written."""
+        """Asks the origin whether the cluster has grown since this disk was written."""
+        self.before_growing: Callable[[Membership], Awaitable[object]] | None = None
+        """Raises unless the origin can tell a sole controller's old folders of this list."""
         self.hears_outside: Callable[[], Awaitable[bool]] | None = None
         """Whether a machine or the origin is in touch with this controller."""
         self.lossy = False
@@ -241,6 +243,12 @@ class Replica:
                 "bring that back or, only if it is not running anywhere, "
                 f"run `weightline catalog accept-loss {' '.join(absent)}`"
             )
+        if self.rejoin.lost_disks and self.rejoin.awaits_origin:
+            return (
+                f"the catalog is waiting for the origin, since only that can say whether {self.config.name} is "
+                "still the only controller; mend the way to it or, only if this folder was not put back "
+                f"from a copy, run `weightline catalog accept-loss {self.config.name}`"
+            )
         if lost := self.rejoin.lost_disks:
             is_old = self.rejoin.is_left_behind(monotonic())
             state = "from before the last restore or accepted loss" if is_old else "empty or damaged"
@@ -279,6 +287,7 @@ class Replica:
             await asyncio.to_thread(listen_urls, self.config)
             await self._programs.find(self.disk.written_by)
             if label and len(self.members) == 1 and self.before_opening_alone:
+                rejoin.awaits_origin = True
                 await self.before_opening_alone()
             while True:
                 match action := self._step():
