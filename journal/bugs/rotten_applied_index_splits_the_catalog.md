@@ -18,6 +18,6 @@
 
 **Considered.** Calling any number beyond the log damage. etcd 3.4 can apply an entry before its log is synced, so a sound disk can have one after a power loss, and a lone controller would then lose its catalog.
 
-**Not covered.** The second check is left out while etcd's quota is full or a staged commit is open, when a commit can fail for other reasons. `finishedCompactRev` can still rot on a running leader's disk in the 10 s before it is written again, and reach a learner then. That was not tried.
+**Not covered.** The second check was at first left out while etcd's quota was full or a staged commit was open; see [the later fix](skipped_commit_hides_behind_an_alarm.md). `finishedCompactRev` can still rot on a running leader's disk in the 10 s before it is written again, and reach a learner then. That was not tried.
 
 **Scripts.** `rotten_applied_index_splits_the_catalog`

@@ -3,6 +3,8 @@
 Such a commit is staged: its parts are first stored under `staged/`, where they change nothing. Writing the
 marker then commits it. From there on anyone can finish it, one part a transaction, and no other commit is let
 through until the last part has removed the marker. Images apply all the parts as one change.
+
+Each step needs the one before it. So a member that skips any keeps its old fence, and is found out by that.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -90,10 +92,13 @@ async def commit(etcd: Etcd, fence: bytes | None, writes: Sequence[Write]) -> No
     Only the fence's holder may call this, since two commits that were staged at once would mix their parts.
     """
     staged = [(_part_key(index), part) for index, part in enumerate(parts_of(writes))]
+    follows: list[Any] = []
     for key, content in [*staged, (MARKER_KEY, _Marker(len(staged), fence))]:
         request = add_writes(guarded(fence), [(key, codec.seal(key, content))])
-        if not (await etcd.propose(etcd.kv.Txn, request, SLOW_CALL_S)).succeeded:
+        request.compare.extend(follows)
+        if not (reply := await etcd.propose(etcd.kv.Txn, request, SLOW_CALL_S)).succeeded:
             break
+        follows = [rpc.Compare(key=key, target=rpc.Compare.MOD, mod_revision=reply.header.revision)]
     await finish(etcd)
 
 
@@ -110,9 +115,8 @@ async def finish(etcd: Etcd) -> int:
             await etcd.propose(etcd.kv.Txn, request, SLOW_CALL_S)
             continue
         for index in range(marker.parts):
-            key = _part_key(index)
-            if part := await etcd.get(key, revision):
-                await _apply(etcd, marker, key, part, last=index == marker.parts - 1)
+            if part := await etcd.get(_part_key(index), revision):
+                await _apply(etcd, marker, index, part)
             elif index == marker.parts - 1:
                 raise UnavailableError("a staged commit lacks its last part")
 
@@ -126,10 +130,11 @@ async def revision_outside(etcd: Etcd, revision: int) -> int:
     return int(markers[0].mod_revision) - 1 if markers else revision
 
 
-async def _apply(etcd: Etcd, marker: _Marker, key: bytes, part: bytes, last: bool) -> None:
+async def _apply(etcd: Etcd, marker: _Marker, index: int, part: bytes) -> None:
     """Does nothing if another controller has applied this part already."""
-    waiting = rpc.Compare(key=key, target=rpc.Compare.VERSION, result=rpc.Compare.GREATER, version=0)
-    request = rpc.TxnRequest(compare=[_holds(codec.FENCE_KEY, marker.fence), waiting])
+    key, last = _part_key(index), index == marker.parts - 1
+    turn = _holds(_part_key(index - 1), None) if index else _exists(_part_key(marker.parts - 1))
+    request = rpc.TxnRequest(compare=[_holds(codec.FENCE_KEY, marker.fence), _exists(key), turn])
     writes = msgpack.decode(codec.unseal(key, part), type=list[Write])
     add_writes(add_deletion_list(request, writes), writes)
     await etcd.propose(
@@ -148,6 +153,10 @@ def _holds(key: bytes, value: bytes | None) -> Any:
     if value is None:
         return rpc.Compare(key=key, target=rpc.Compare.VERSION, version=0)
     return rpc.Compare(key=key, target=rpc.Compare.VALUE, value=value)
+
+
+def _exists(key: bytes) -> Any:
+    return rpc.Compare(key=key, target=rpc.Compare.VERSION, result=rpc.Compare.GREATER, version=0)
 
 
 def _part_key(index: int) -> bytes:

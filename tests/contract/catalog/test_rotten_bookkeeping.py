@@ -20,9 +20,11 @@ from tests.support.catalog.replicas import (
     until,
 )
 from tests.support.catalog.resumption import leave_a_quorum
-from weightline.etcd.client import UnavailableError
+from weightline.etcd import staging
+from weightline.etcd.client import Etcd, UnavailableError
 from weightline.etcd.supervisor import member, wal
 from weightline.etcd.supervisor.upkeep import Limits
+from weightline.records.demand import Demand
 
 
 def set_number(path: Path, key: bytes, number: int) -> None:
@@ -88,6 +90,81 @@ async def test_a_file_that_only_claims_entries_to_come_is_corrected(tmp_path: Pa
         set_number(database(replicas, "c0"), b"consistent_index", 2**40)
         replicas.start("c0")
         await assert_one_catalog(replicas, {"last"})
+
+
+async def written_file(replicas: Replicas) -> bytes:
+    etcd = replicas.catalogs["c0"].connection()
+    await etcd.call(etcd.maintenance.Hash, rpc.HashRequest(), 60)
+    async with standing_still(replicas, "c0"):
+        return database(replicas, "c0").read_bytes()
+
+
+async def reopened_notes(replicas: Replicas) -> set[str] | None:
+    """None if the sole replica finds its disk damaged."""
+    replicas.start("c0")
+    catalog = replicas.catalogs["c0"]
+    await until(lambda: catalog.loaded or catalog.replica.rejoin.lost_disks)
+    return set(catalog.state.demand) if catalog.loaded else None
+
+
+async def set_alarm(replicas: Replicas, action: int) -> None:
+    replica = replicas.catalogs["c0"].replica
+    request = rpc.AlarmRequest(action=action, memberID=replica.describe().member_id, alarm=rpc.NOSPACE)
+    await replica.etcd.call(replica.etcd.maintenance.Alarm, request, 60)
+
+
+@pytest.mark.parametrize("is_rotten", [True, False])
+@pytest.mark.parametrize("is_lifted", [True, False])
+async def test_a_skipped_commit_is_told_from_one_that_a_full_quota_refused(
+    tmp_path: Path, is_rotten: bool, is_lifted: bool
+) -> None:
+    async with running_replicas(tmp_path, 1, Limits(every_s=3600)) as replicas:
+        await replicas.resumable()
+        await replicas.write(note("early"))
+        lagging, etcd = await written_file(replicas), replicas.catalogs["c0"].connection()
+        await replicas.write(note("late"))
+        skipped = (await etcd.status()).raftIndex
+        await set_alarm(replicas, rpc.AlarmRequest.ACTIVATE)
+        with pytest.raises(UnavailableError):
+            await replicas.try_write("c0", note("refused"))
+        if is_lifted:
+            await set_alarm(replicas, rpc.AlarmRequest.DEACTIVATE)
+        await replicas.kill("c0")
+        database(replicas, "c0").write_bytes(lagging)
+        if is_rotten:
+            set_number(database(replicas, "c0"), b"consistent_index", skipped)
+        assert await reopened_notes(replicas) == (None if is_rotten else {"early", "late"})
+
+
+@pytest.mark.parametrize(
+    ("written", "skipped"),
+    [(0, 0), (0, 1), (1, 2), (4, 5), (4, 7), (6, 7)],
+    ids=["nothing", "the first part", "a later part", "a part's writes", "all writes", "the last writes"],
+)
+async def test_no_skipped_step_of_a_staged_commit_goes_unnoticed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, written: int, skipped: int
+) -> None:
+    """Three transactions store the parts, one the marker, and three apply them."""
+    async with running_replicas(tmp_path, 1, Limits(every_s=3600)) as replicas:
+        await replicas.resumable()
+        etcd, steps = replicas.catalogs["c0"].connection(), []
+
+        async def propose(method, request, timeout_s):
+            if method is etcd.kv.Txn and request.compare:
+                steps.append((await written_file(replicas), (await etcd.status()).raftIndex))
+            return await Etcd.propose(etcd, method, request, timeout_s)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(staging, "is_too_large", lambda writes: len(writes) > 3)
+            patch.setattr(staging, "_PART_BYTES", 15_000)
+            patch.setattr(etcd, "propose", propose)
+            await replicas.write(*(Demand(name, 0, {"x" * 10_000: 0}) for name in "abc"))
+            await replicas.write(note("late"))
+        assert len(steps) == 8
+        await replicas.kill("c0")
+        database(replicas, "c0").write_bytes(steps[written][0])
+        set_number(database(replicas, "c0"), b"consistent_index", steps[skipped][1])
+        assert await reopened_notes(replicas) == (None if skipped else {"a", "b", "c", "late"})
 
 
 async def make_leader(replicas: Replicas, name: str) -> None:

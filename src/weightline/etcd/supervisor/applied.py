@@ -8,9 +8,10 @@ import logging
 import mmap
 import os
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from aetcd import rpc
 from google.protobuf.message import DecodeError
@@ -18,17 +19,33 @@ from google.protobuf.message import DecodeError
 from weightline.etcd import codec, staging
 from weightline.etcd.client import SLOW_CALL_S, Etcd
 from weightline.etcd.supervisor import wal
-from weightline.etcd.supervisor.upkeep import is_full
 
 _PAGE_HEADER = _ELEMENT = _BUCKET_HEADER = 16
 _BRANCH = 1
 log = logging.getLogger(__name__)
 
 
-def prepare(copy: Path, tail: wal.Tail) -> frozenset[bytes]:
+class _Commit(NamedTuple):
+    """A transaction that was to replace the fence."""
+
+    old: bytes
+    new: bytes
+    waits_for_staged: bool
+
+
+class _Alarm(NamedTuple):
+    member: int
+    is_raised: bool
+
+
+Steps = Sequence[_Commit | _Alarm]
+"""What the end of a log says of the fence."""
+
+
+def prepare(copy: Path, tail: wal.Tail) -> Steps:
     """Blocks. Call it once the log has every entry that counts, and give the result to `check_applied`."""
     _limit_to_log(copy, tail)
-    return _replaced_fences(tail)
+    return _steps_in(tail)
 
 
 def _limit_to_log(copy: Path, tail: wal.Tail) -> None:
@@ -48,33 +65,57 @@ def _limit_to_log(copy: Path, tail: wal.Tail) -> None:
             os.fsync(file.fileno())
 
 
-def _replaced_fences(tail: wal.Tail) -> frozenset[bytes]:
-    """The fences that the last commits in the log were to replace.
-
-    Such a commit fails only if the fence is another already, and no fence comes back. It can also fail
-    for want of room, or for a leftover staged commit, so none counts from before either was dealt with.
-    """
-    fences: set[bytes] = set()
+def _steps_in(tail: wal.Tail) -> Steps:
+    steps: list[_Commit | _Alarm] = []
     for entry in reversed(tail.entries):
         try:
             request = wal.decode(wal.request_in(entry))[1]
             transaction = rpc.TxnRequest.FromString(bytes(request.get(wal.TRANSACTION_FIELD, b"")))
+            alarm = rpc.AlarmRequest.FromString(bytes(request.get(wal.ALARM_FIELD, b"")))
         except (IndexError, DecodeError):
             break
         compared = {each.key: each.value for each in transaction.compare}
-        if wal.ALARM_FIELD in request or compared.keys() == {staging.MARKER_KEY}:
-            break
-        if any(each.request_put.key == codec.FENCE_KEY for each in transaction.success):
-            fences.add(compared.get(codec.FENCE_KEY, b""))
-    return frozenset(fences)
+        if compared.keys() == {staging.MARKER_KEY}:
+            break  # A leftover staged commit was dropped here, and may have failed the earlier ones.
+        if alarm.action != rpc.AlarmRequest.GET:
+            steps.append(_Alarm(alarm.memberID, alarm.action == rpc.AlarmRequest.ACTIVATE))
+        for put in (each.request_put for each in transaction.success):
+            if put.key == codec.FENCE_KEY and (old := compared.get(codec.FENCE_KEY)) is not None:
+                steps.append(_Commit(old, put.value, staging.MARKER_KEY in compared))
+    return steps[::-1]
 
 
-async def check_applied(etcd: Etcd, replaced: frozenset[bytes]) -> None:
+def _replaced_fences(steps: Steps, alarmed: set[int], is_staged: bool) -> Iterator[bytes]:
+    """The fences that a member cannot have once it has applied these steps. `alarmed` holds after them.
+
+    No fence comes back. A commit leaves the fence that it expects only while some member's alarm of a full
+    quota is raised, or while it must wait for a staged commit.
+    """
+    expected = {step.old for step in steps if isinstance(step, _Commit)}
+    unsure = {step.member for step in steps if isinstance(step, _Alarm)}
+    raised, written = alarmed - unsure, set[bytes]()
+    for step in steps:
+        if isinstance(step, _Alarm):
+            unsure.discard(step.member)
+            raised = raised | {step.member} if step.is_raised else raised - {step.member}
+            continue
+        # Only a fence that was committed is ever expected, so no alarm was raised then. Later tries prove nothing.
+        if step.new in expected and step.old in written and step.new not in written:
+            unsure.clear()
+        written.add(step.new)
+        if step.new in expected or not (raised or unsure or (is_staged and step.waits_for_staged)):
+            yield step.old
+
+
+async def check_applied(etcd: Etcd, steps: Steps) -> None:
     """Raises DamagedError, and notes it in `etcd`, if the member has skipped one of those commits."""
     await etcd.flush(SLOW_CALL_S)
-    if is_full(await etcd.status()) or await etcd.get(staging.MARKER_KEY):
-        return
-    if await etcd.get(codec.FENCE_KEY) in replaced:
+    request = rpc.AlarmRequest(action=rpc.AlarmRequest.GET)
+    alarmed = {
+        each.memberID for each in (await etcd.call(etcd.maintenance.Alarm, request, SLOW_CALL_S)).alarms
+    }
+    is_staged = await etcd.get(staging.MARKER_KEY) is not None
+    if await etcd.get(codec.FENCE_KEY) in _replaced_fences(steps, alarmed, is_staged):
         with etcd.noting_damage():
             raise codec.DamagedError(b"the count of applied log entries")
 

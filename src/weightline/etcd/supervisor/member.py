@@ -59,7 +59,7 @@ class MemberSupervisor:
         resumed: bool = False,
         unchecked: bool = False,
         on_disk: Callable[..., Awaitable[Any]] = asyncio.to_thread,
-        replaced_fences: frozenset[bytes] = frozenset(),
+        logged: applied.Steps = (),
     ) -> None:
         self.etcd = etcd
         self.header: codec.Header | None = None
@@ -78,7 +78,7 @@ class MemberSupervisor:
         A resumed member's copy may have been damaged in the outage, and a learner's on the leader's disk.
         """
         self._resumed = resumed
-        self._replaced_fences = replaced_fences
+        self._logged = logged
         self._checked_for: dict[str, str] = {}
         """The run of each replica that it last invited after checking every value, until that votes."""
         self._gave_way_for: dict[str, tuple[float, float]] = {}
@@ -99,9 +99,9 @@ class MemberSupervisor:
 
     async def check_applied(self) -> None:
         """Raises DamagedError if a member that reopened its disk has skipped commits in its log."""
-        if self._replaced_fences:
-            await applied.check_applied(self.etcd, self._replaced_fences)
-            self._replaced_fences = frozenset()
+        if self._logged:
+            await applied.check_applied(self.etcd, self._logged)
+            self._logged = ()
 
     async def compare_copy(self) -> None:
         """Trusts a resumed member's copy once its hash matches the others', which is quicker than a check."""

@@ -418,9 +418,9 @@ class Replica:
         if old and not isinstance(action, Join) and action.entries:
             await self._on_disk(lambda: wal.append_entries(_tail_of(old), action.entries))
         reopening = isinstance(action, Bootstrap) and action.term
-        replaced: frozenset[bytes] = frozenset()
+        logged: applied.Steps = ()
         if old and (reopening or isinstance(action, Resume)):
-            replaced = await self._on_disk(lambda: applied.prepare(old, _tail_of(old)))
+            logged = await self._on_disk(lambda: applied.prepare(old, _tail_of(old)))
         if reopening and old and await self._on_disk(wal.has_unreadable_record, old):
             return await self._repair(binary, listen, old, reopening)
         copy = await self._on_disk(self._prepare_copy, action)
@@ -432,7 +432,7 @@ class Replica:
         )
         unchecked = invitation is not None and not invitation.checked
         member = MemberSupervisor(
-            etcd, self.rejoin, self.disk, copy, bool(resuming), unchecked, self._on_disk, replaced
+            etcd, self.rejoin, self.disk, copy, bool(resuming), unchecked, self._on_disk, logged
         )
         self.process, self.member = process, member
         chores = [
