@@ -458,6 +458,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [forget_trusts_an_unread_custodian](bugs/forget_trusts_an_unread_custodian.md) | `forget` gave up the only sound copy on one unread custodian's word |
 | [forgets_drain_lands_late](bugs/forgets_drain_lands_late.md) | The drain of a `forget` could land after its key was used up |
 | [forgotten_machine_is_awaited_after_a_second_takeover](bugs/forgotten_machine_is_awaited_after_a_second_takeover.md) | A forgotten machine was awaited after a second takeover |
+| [forgotten_machine_returns_after_a_power_cut](bugs/forgotten_machine_returns_after_a_power_cut.md) | A forgotten machine came back after a power cut and a restore from old folders |
 | [forgotten_machine_returns_in_new_cluster](bugs/forgotten_machine_returns_in_new_cluster.md) | A machine that a new cluster had forgotten came back at the next restore |
 | [forked_client_gets_anothers_reply](bugs/forked_client_gets_anothers_reply.md) | Forked workers read each other's replies |
 | [forked_client_hangs_over_https](bugs/forked_client_hangs_over_https.md) | A worker that was forked just after a call hung over HTTPS |

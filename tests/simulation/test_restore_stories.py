@@ -8,9 +8,6 @@ import pytest
 from tests.support.simulation.restore_stories import STORIES
 
 OPEN = {
-    "a_forgotten_machine_stays_out_after_a_power_cut_too": pytest.mark.xfail(
-        strict=True, reason="agents keep the signed revocations only in memory"
-    ),
     "a_cordon_outlasts_a_restore_onto_empty_disks_while_the_origin_is_away": pytest.mark.xfail(
         strict=True, reason="only the controllers' disks have the cordons"
     ),

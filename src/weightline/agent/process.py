@@ -13,7 +13,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from weightline.agent import kept, kernel, metrics
+from weightline.agent import kept, kernel, metrics, proofs
 from weightline.agent.deadline_files import DeadlineFiles
 from weightline.agent.host import default_memory_bytes, hardware_facts, hardware_id, host_id
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
@@ -195,6 +195,8 @@ class Agent:
         if (versions := kept.load(self._credentials.folder)) is not None:
             self._emit(events.KeptBefore(versions))
         self._tasks.create_task(kept.keep_saved(self._credentials.folder, lambda: self._state.kept))
+        self._link.proofs = proofs.load(self._credentials.folder)
+        self._tasks.create_task(proofs.keep_saved(self._credentials.folder, lambda: self._link.proofs))
         self._follow_deadline_files()
         self._tasks.create_task(self._storage.run())
         self._tasks.create_task(self._storage.watch_memory())
@@ -324,9 +326,9 @@ class Agent:
             case messages.Manifests():
                 self._emit(events.ManifestsArrived(message.manifests))
             case messages.Revoked():
-                self._transfers.set_revoked(self._link.revoked)
+                self._transfers.set_revoked(self._link.revoked, self._link.knows_revoked)
             case messages.Welcome():
-                self._transfers.set_revoked(self._link.revoked)
+                self._transfers.set_revoked(self._link.revoked, self._link.knows_revoked)
                 self._emit(events.Welcomed(message.generation, message.incarnation))
                 self._remember(message)
             case messages.ClaimRefused():

@@ -19,6 +19,7 @@ from weightline.net.pki.refusals import REFUSED
 from weightline.policy.progress import has_only_advanced
 from weightline.protocol.messages import (
     HEARTBEAT_S,
+    INCOMPLETE,
     FromAgent,
     Heartbeat,
     Hello,
@@ -85,7 +86,8 @@ class ControllerConnection:
         self.revoked: set[str] = set()
         """Credentials that may no longer read weights. It changes with a Welcome or a Revoked."""
         self._revoked_digest = 0
-        self._proofs: list[bytes] = []
+        self.proofs: tuple[bytes, ...] = ()
+        """The signed lists that `revoked` came from. Set it to those that the last agent had."""
         self._configured = self._controllers = tuple(controllers)
         self._context = context
         self._network = network
@@ -121,6 +123,11 @@ class ControllerConnection:
     def orders_age_s(self) -> float:
         """Timed from the sending of a heartbeat, so an echo that has waited for a paused agent is old."""
         return asyncio.get_running_loop().time() - self._orders_current_at
+
+    @property
+    def knows_revoked(self) -> bool:
+        """Whether `revoked` is complete, as far as the controller that has welcomed it can tell."""
+        return self._revoked_digest != INCOMPLETE
 
     def send(self, *messages: FromAgent) -> bool:
         if self._active and self.welcomed and (due := list(filterfalse(self._hold_back, messages))):
@@ -280,21 +287,23 @@ class ControllerConnection:
                 self._bar(message.barred)
                 self._on_message(message)
             case Revoked():
-                self._keep_proof(message)
-                kept = () if message.whole else self.revoked.difference(message.expired)
-                self.revoked, self._revoked_digest = {*kept, *message.added}, message.digest
+                self._note_revoked(message)
                 self._on_message(message)
             case _ if self.welcomed:
                 self._has_orders |= isinstance(message, Orders)
                 self._on_message(message)
 
-    def _keep_proof(self, message: Revoked) -> None:
-        """A controller that sends none would not understand the answer."""
-        if message.whole and message.proof:
-            if self._active and self._proofs and not self.revoked.issubset(message.added):
-                self._active.channel.send(StillRevoked(tuple(self._proofs)))
-            self._proofs = []
-        self._proofs += filter(None, [message.proof])
+    def _note_revoked(self, message: Revoked) -> None:
+        """An incomplete list takes nothing away, and is answered with all that this machine was told."""
+        self._revoked_digest = message.digest
+        if message.whole:
+            if self._active and self.proofs and not (self.knows_revoked and self.revoked <= {*message.added}):
+                self._active.channel.send(StillRevoked(self.proofs))
+            if self.knows_revoked:
+                self.revoked, self.proofs = set(), ()
+        if message.proof and not self.revoked.issuperset(message.added):
+            self.proofs += (message.proof,)
+        self.revoked = {*self.revoked.difference(message.expired), *message.added}
 
     def _bar(self, names: tuple[str, ...]) -> None:
         self.barred.update(names)

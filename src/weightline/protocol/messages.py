@@ -58,6 +58,10 @@ class Welcome(Data, tag="welcome"):
     """The controllers' URLs, where the agent renews its certificate."""
 
 
+INCOMPLETE = 1
+"""The digest of a restored catalog's list, until the origin has said who was forgotten since the backup."""
+
+
 class Revoked(Data, tag="revoked"):
     """A change to the credentials that may no longer read weights, or the whole list."""
 

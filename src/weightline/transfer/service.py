@@ -74,8 +74,9 @@ class Transfers:
         await asyncio.gather(*(fetch.close() for fetch in tuple(self._fetches)))
         await self.context.origin_reader.close()
 
-    def set_revoked(self, credentials: Iterable[str]) -> None:
-        self.context.revoked, self.context.knows_revoked = frozenset(credentials), True
+    def set_revoked(self, credentials: Iterable[str], is_complete: bool = True) -> None:
+        self.context.revoked = frozenset(credentials)
+        self.context.knows_revoked |= is_complete
         self._uploads.drop_unwelcome()
         for stream in tuple(self.context.source_streams):
             if stream.peer.credential in self.context.revoked:

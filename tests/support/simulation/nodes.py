@@ -23,7 +23,16 @@ from weightline.lab.cuts.network import SwitchedNetwork
 from weightline.policy.agent import events
 from weightline.policy.agent.layout import DiskBudget
 from weightline.protocol.controller_connection import ControllerConnection
-from weightline.protocol.messages import Answer, Leave, Manifests, Question, ToAgent, VerifyCopies, Welcome
+from weightline.protocol.messages import (
+    Answer,
+    Leave,
+    Manifests,
+    Question,
+    Revoked,
+    ToAgent,
+    VerifyCopies,
+    Welcome,
+)
 from weightline.records.levels import LEVEL
 from weightline.records.loads import Ability
 from weightline.records.machines import Inventory, MachineSpec
@@ -138,6 +147,8 @@ class Machine:
         self._working = False
         self._loop = asyncio.get_running_loop()
         self._old_disk = FakeDisk()
+        self._proofs: tuple[bytes, ...] = ()
+        """They lie beside its credentials, and not with its store."""
         self._deadline_files: list[events.DeadlineFound] = []
         self.agent = FakeAgent(name, DISK_BYTES, lambda: EPOCH_S + self._loop.time(), self._send)
         referee.agents[name] = self.agent
@@ -169,6 +180,7 @@ class Machine:
             Random(self._rng.random()),
             self._beat,
         )
+        self.link.proofs = self._proofs
         self.process.spawn(self._run(self.link)).add_done_callback(asyncio.Task.result)
 
     def lose_power(self) -> None:
@@ -204,6 +216,8 @@ class Machine:
 
     def _hear(self, message: ToAgent) -> None:
         match message:
+            case Revoked() if self.link:
+                self._proofs = self.link.proofs
             case Welcome():
                 self.tell(events.Welcomed(message.generation, message.incarnation))
             case Manifests():

@@ -287,7 +287,8 @@ class AgentSessions:
         self._announce_revocations()
 
     def _announce_revocations(self) -> None:
-        if change := self.revocations.update(self._clock.now()):
+        awaits_facts = self._catalog.state.deleted_deployments.awaits_facts
+        if change := self.revocations.update(self._clock.now(), awaits_facts):
             framed = frame(change)
             for session in list(self._sessions.values()):
                 session.channel.send_framed(framed)
@@ -384,7 +385,7 @@ class AgentSessions:
             earlier.channel.close()
         self._announce_revocations()
         self._sessions[session.name] = session
-        if hello.revoked_digest != self.revocations.digest:
+        if hello.revoked_digest != self.revocations.digest or self.revocations.is_incomplete:
             session.channel.send(self.revocations.whole())
             session.owes_proofs = True
         session.incarnation = machine.incarnation

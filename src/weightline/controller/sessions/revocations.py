@@ -6,7 +6,7 @@ from contextlib import suppress
 from blake3 import blake3
 from msgspec import msgpack
 
-from weightline.protocol.messages import Revoked
+from weightline.protocol.messages import INCOMPLETE, Revoked
 from weightline.records.base import Data
 from weightline.records.joining import DAY_S
 from weightline.records.machines import REVOCATION_KEPT_S, Enrolment
@@ -21,8 +21,8 @@ class _Proved(Data, tag="revoked_keys"):
 def proved_by(proofs: Iterable[bytes], read_own: Callable[[bytes], bytes]) -> frozenset[tuple[str, str]]:
     """The revocations that some controller of this cluster has told an agent of."""
     keys = set[tuple[str, str]]()
-    with suppress(OSError, ValueError):
-        for proof in proofs:
+    for proof in proofs:
+        with suppress(OSError, ValueError):
             keys.update(msgpack.decode(read_own(proof), type=_Proved).keys)
     return frozenset(keys)
 
@@ -38,11 +38,16 @@ class Revocations:
         self._names: dict[str, str] = {}
         self._whole: Revoked | None = None
         self.listed: dict[str, None] = {}
-        self.digest = 0
+        self.is_incomplete = False
+        self._hash = 0
         self._revoked_at: dict[str, float | None] = {}
         """Release 0.3.0 noted no time, so its revocations stay listed."""
         self._unlisted: list[str] = []
         self._day = 0
+
+    @property
+    def digest(self) -> int:
+        return INCOMPLETE if self.is_incomplete else self._hash
 
     def note(self, enrolment: Enrolment) -> None:
         for credential in enrolment.revoked:
@@ -52,7 +57,7 @@ class Revocations:
                 self._unlisted.append(credential)
 
     def whole(self) -> Revoked:
-        if self._whole is None or self._whole.digest != self.digest:
+        if self._whole is None:
             self._whole = Revoked(self.digest, tuple(self.listed), whole=True, proof=self._proof(self.listed))
         return self._whole
 
@@ -64,7 +69,7 @@ class Revocations:
         except (ValueError, WeightlineError):
             return b""
 
-    def update(self, now: float) -> Revoked | None:
+    def update(self, now: float, is_incomplete: bool = False) -> Revoked | None:
         """Returns the change since the last call. Entries expire by whole days, so controllers agree."""
         expired: list[str] = []
         if (day := int(now // DAY_S)) != self._day:
@@ -76,9 +81,13 @@ class Revocations:
             del self.listed[credential]
         self.listed |= dict.fromkeys(added)
         for credential in (*added, *expired):
-            self.digest ^= int.from_bytes(blake3(credential.encode()).digest(8))
+            self._hash ^= int.from_bytes(blake3(credential.encode()).digest(8))
+        if is_incomplete != self.is_incomplete:
+            self.is_incomplete, self._whole = is_incomplete, None
+            return self.whole()
         if not (added or expired):
             return None
+        self._whole = None
         return Revoked(self.digest, tuple(added), tuple(expired), proof=self._proof(added) if added else b"")
 
     def _matters(self, credential: str) -> bool:

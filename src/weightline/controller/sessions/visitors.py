@@ -12,7 +12,7 @@ from weightline.controller.sessions.revocations import Revocations
 from weightline.policy.sites.entrances import gateway_at
 from weightline.policy.sites.passage import passage, permission
 from weightline.policy.telemetry import Telemetry
-from weightline.protocol.messages import CallGateway, Visited
+from weightline.protocol.messages import INCOMPLETE, CallGateway, Visited
 from weightline.records.base import Data
 from weightline.records.crossings import Outlet, Passage, Visit
 from weightline.records.names import is_delta, version_of
@@ -84,11 +84,11 @@ class Visitors:
         return sites.home.rng.choice(holders) if holders else ""
 
     async def _revoked_at(self, site: Site) -> frozenset[str] | dict[str, None]:
-        if site.own:
+        if site.own and not self._revocations.is_incomplete:
             return self._revocations.listed
         async with self._turns[site.name]:
-            if (digest := self._sites.summary(site.name, REVOKED_DIGEST)) is None:
-                raise WeightlineError(Code.CATALOG_UNAVAILABLE, f"site {site.name} has not been heard yet")
+            if site.own or (digest := self._sites.summary(site.name, REVOKED_DIGEST)) in (None, INCOMPLETE):
+                raise WeightlineError(Code.CATALOG_UNAVAILABLE, f"{site.name} has yet to say whom it revoked")
             if digest != self._revoked.setdefault(site.name, (0, frozenset()))[0]:
                 self._revoked[site.name] = digest, await self._sites.ask(site.name, REVOKED, True)
             return self._revoked[site.name][1]

@@ -99,7 +99,7 @@ def _replaced_fences(steps: Steps, alarmed: set[int], is_staged: bool) -> Iterat
             unsure.discard(step.member)
             raised = raised | {step.member} if step.is_raised else raised - {step.member}
             continue
-        # Only a fence that was committed is ever expected, so no alarm was raised then. Later tries prove nothing.
+        # Only a committed fence is ever expected, so no alarm was raised then. A retry proves nothing.
         if step.new in expected and step.old in written and step.new not in written:
             unsure.clear()
         written.add(step.new)

@@ -245,7 +245,7 @@ class Replica:
             )
         if self.rejoin.lost_disks and self.rejoin.awaits_origin:
             return (
-                f"the catalog is waiting for the origin, since only that can say whether {self.config.name} is "
+                f"the catalog is waiting for the origin, which alone can say whether {self.config.name} is "
                 "still the only controller; mend the way to it or, only if this folder was not put back "
                 f"from a copy, run `weightline catalog accept-loss {self.config.name}`"
             )
