@@ -163,11 +163,16 @@ async def _other_users(
     if ((me := core.sites.me) is None and force) or not versions:
         return dict.fromkeys(versions, ())
     told = await neighbours.read(core.origin.bucket)
-    revived = told[neighbours.OUTLIVED]
+    revived, facts = told[neighbours.OUTLIVED], core.recovery.facts
     own = core.recovery.saver_ids().union(consenting)
     own -= {cluster for cluster, heirs in revived.items() if heirs & own}
+    taken_over = facts.predecessors.union(told[neighbours.TAKEN_OVER]) - {facts.cluster}
     savers = dict(zip(versions, await in_parallel(core.origin.savers_of, versions), strict=True))
-    lists = await core.recovery.lists_at_origin(but=own)
+    lists = await core.recovery.lists_at_origin(but=own - taken_over)
+    # Before 0.8.0, which brought `has_noted_all` too, a cluster that came back to work did not say so.
+    mute = {name for name in lists.keys() & (taken_over | _lost(lists, {})) if not lists[name].has_noted_all}
+    own, revived = own - mute, {name: set[str]() for name in mute} | revived
+    lists = {name: each for name, each in lists.items() if name not in own}
     if unnoted := {name for name, each in lists.items() if not each.has_noted_all} - _lost(lists, revived):
         doubts = await in_parallel(partial(neighbours.may_lack_notes, core.origin), versions)
         savers |= {version: savers[version] | unnoted for version in compress(versions, doubts)}

@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from contextlib import suppress
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -86,10 +87,35 @@ async def test_another_clusters_files_are_not_even_marked(origin, tmp_path):
     assert [copy.marked for copies in found.values() for copy in copies] == [False, False]
 
 
-def purge_in_cluster(name: str, writer, manifest, **lists: Lasting):
-    recovery = AsyncMock(saver_ids=lambda: {"", name}, lists_at_origin=AsyncMock(return_value=lists))
+def purge_in_cluster(name: str, writer, manifest, heir_of=(), force=False, **lists: Lasting):
+    async def lists_at_origin(but):
+        return {cluster: each for cluster, each in lists.items() if cluster not in but}
+
+    facts = Lasting(name, predecessors=frozenset(heir_of))
+    recovery = AsyncMock(saver_ids=lambda: {"", name, *heir_of}, lists_at_origin=lists_at_origin, facts=facts)
     core = SimpleNamespace(origin=writer, recovery=recovery, now=time.time, sites=SimpleNamespace(me=None))
-    return delete_files(core, manifest, [], force=False)
+    return delete_files(core, manifest, [], force)
+
+
+@pytest.mark.parametrize("is_the_heir", [True, False])
+@pytest.mark.parametrize("would_tell", [True, False], ids=["0.8.0", "0.7.0"])
+async def test_a_lost_cluster_that_would_come_back_unseen_keeps_its_files_until_force(
+    origin, tmp_path, would_tell, is_the_heir
+):
+    writer = origin.writer()
+    files = listing(await upload(write_folder(tmp_path / "m", SHARED), writer))
+    claim = Claim(await writer.complete_manifest("m:1", files), 1, cluster="lost", at=1)
+    manifest, lists = (
+        (await writer.claim(claim)).manifest,
+        {"lost": Lasting("lost", has_noted_all=would_tell)},
+    )
+    if not is_the_heir:
+        lists["heir"] = Lasting("heir", purged=frozenset({"m:1"}), predecessors=frozenset({"lost"}))
+    purge = partial(purge_in_cluster, "own", writer, manifest, ["lost"] * is_the_heir, **lists)
+    assert (await purge()).spared_for == (() if would_tell else ("lost",))
+    if not would_tell:
+        assert await read_all(origin.reader(), manifest.files) == SHARED
+        assert (await purge(force=True)).freed_bytes == manifest.bytes
 
 
 @pytest.mark.parametrize("requests", range(12))
