@@ -278,6 +278,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [client_follows_its_files_to_another_cluster](bugs/client_follows_its_files_to_another_cluster.md) | A running program moved to another cluster whose files arrived one at a time |
 | [client_forgets_unanswered_sites](bugs/client_forgets_unanswered_sites.md) | The client forgot which sites had not answered |
 | [clients_read_their_files_once](bugs/clients_read_their_files_once.md) | Running programs were cut off by new authorities, controllers and tokens |
+| [clocks_order_the_records_of_0_7_0](bugs/clocks_order_the_records_of_0_7_0.md) | Clocks ordered the tokens, rules and quotas that 0.7.0 had made |
 | [closed_port_is_healthy_after_a_restart](bugs/closed_port_is_healthy_after_a_restart.md) | After an agent's restart, a closed port counted as healthy |
 | [closed_site_keeps_files_after_a_move](bugs/closed_site_keeps_files_after_a_move.md) | A site that had closed kept files for ever, once its fleet's last site had moved |
 | [closed_subfolder_counts_as_damage](bugs/closed_subfolder_counts_as_damage.md) | A sound copy with a closed subfolder was called damaged |
@@ -747,6 +748,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [purge_believes_an_empty_listing](bugs/purge_believes_an_empty_listing.md) | A gateway's page let `purge` delete other versions' data |
 | [purge_cannot_free_a_full_origin](bugs/purge_cannot_free_a_full_origin.md) | `purge` could not free a full origin |
 | [purge_deletes_a_claimed_version_with_no_hold](bugs/purge_deletes_a_claimed_version_with_no_hold.md) | A purge deleted the files of another cluster's version that had no hold |
+| [purge_deletes_an_old_clusters_files_unseen](bugs/purge_deletes_an_old_clusters_files_unseen.md) | A purge deleted the files of a cluster of 0.7.0 that had come back after its takeover |
 | [purge_with_wrong_clock_deletes_new_version](bugs/purge_with_wrong_clock_deletes_new_version.md) | A controller's wrong clock purged a file that had just been saved |
 | [purged_bases_stay_on_disk](bugs/purged_bases_stay_on_disk.md) | Purged versions stayed on the disks beside a version in memory |
 | [purged_copy_blocks_a_start_in_an_outage](bugs/purged_copy_blocks_a_start_in_an_outage.md) | A purged version's copy blocked a start after a restart in an outage |

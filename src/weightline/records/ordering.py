@@ -27,8 +27,10 @@ def place_after(known: Ordered | None, cluster: str, generation: int, now: float
 def later_of(one: _Setting, other: _Setting) -> _Setting | None:
     """None if they are the same setting, or if each was made without knowledge of the other."""
     if not (one.seen and other.seen):
-        # Release 0.7.0 keeps only the time.
-        return None if one.set_at == other.set_at else max(one, other, key=lambda each: each.set_at)
+        # One of 0.7.0 shows nothing that it has seen. Whoever has seen it since has counted on from it.
+        return next(
+            (new for new, old in ((one, other), (other, one)) if new.seen and new.set_at > old.set_at), None
+        )
     having_all = [each for each in (one, other) if each.seen == joined(one.seen, other.seen)]
     return having_all[0] if len(having_all) == 1 else None
 

@@ -101,19 +101,15 @@ def with_revocations(
     if not (heard := {f.name: f.merged(known.get(f.name)) for f in facts if isinstance(f, NamedToken)}):
         return facts
     tokens = list({**known, **heard}.values())
-    revoked_at, timed_at = defaultdict[str, float](float), defaultdict[str, float](float)
-    revocations = defaultdict[str, list[Revocation]](list)
+    timed_at, revocations = defaultdict[str, float](float), defaultdict[str, list[Revocation]](list)
     for revocation in latest_of(each for token in tokens for each in token.revocations):
         revocations[revocation.principal].append(revocation)
     for token in tokens:
         timed_at[token.principal] = max(timed_at[token.principal], token.revoked_by_clock_at)
-        if not scopes or any(each.scope in scopes for each in token.revocations):
-            revoked_at[token.principal] = max(revoked_at[token.principal], token.revoked_at)
     for token in (token for token in tokens if not token.revoked):
-        # Where 0.7.0 has made either the token or the revocation, only their times are on record.
-        at = max(timed_at[token.principal], revoked_at[token.principal] if token.scope is None else 0.0)
         concerning = (*revocations[token.principal], *revocations[EVERY_TOKEN])
-        if token.made_at < at or any(map(token.is_ended_by, concerning)):
+        # Of a revocation by 0.7.0, only the time is on record.
+        if token.made_at < timed_at[token.principal] or any(token.is_ended_by(r, scopes) for r in concerning):
             heard[token.name] = replace(token, revoked=True)
     return [*(fact for fact in facts if not isinstance(fact, NamedToken)), *heard.values()]
 

@@ -1,7 +1,7 @@
 """Who may do what in a fleet that several teams share."""
 
 import secrets
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Container, Iterable
 from hashlib import sha256
 from typing import Annotated, Literal
 
@@ -75,7 +75,7 @@ class NamedToken(Data, tag="token"):
     expires_at: float | None = None
     revoked: bool = False
     revoked_at: float = 0.0
-    """When its principal was last revoked. Only what 0.7.0 has made or revoked is ordered by these times."""
+    """When its principal was last revoked. Only a revocation by 0.7.0 goes by these times."""
     scope: str | None = None
     """The fleet, or the cluster on its own, in which it was made. 0.7.0 does not say."""
     seen: Revocations = ()
@@ -99,9 +99,10 @@ class NamedToken(Data, tag="token"):
             later, scope=fuller.scope, seen=fuller.seen, revocations=revocations, timed_at=timed_at
         )
 
-    def is_ended_by(self, revocation: Revocation) -> bool:
+    def is_ended_by(self, revocation: Revocation, scopes: Collection[str]) -> bool:
         """Of two calls that were made apart, nothing shows which came first, so the revocation wins."""
-        is_meant = revocation.principal in (self.principal, EVERY_TOKEN) and revocation.scope == self.scope
+        own = (self.scope,) if self.scope is not None else scopes or filter(None, [revocation.scope])
+        is_meant = revocation.principal in (self.principal, EVERY_TOKEN) and revocation.scope in own
         return is_meant and latest_of((*self.seen, revocation)) != self.seen
 
     def state(self, now: float) -> Literal["valid", "expired", "revoked"]:

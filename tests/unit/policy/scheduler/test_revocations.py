@@ -66,6 +66,19 @@ def test_one_by_the_last_release_ends_a_rotated_token_after_the_upgrade(leader_i
     assert valid(revoker.catalog) == {"afterwards"}
 
 
+@pytest.mark.parametrize("is_heard_first", [False, True])
+@pytest.mark.parametrize("revoked", ["ci", EVERY_TOKEN])
+def test_it_ends_a_token_of_0_7_0_whatever_its_time(revoked, is_heard_first):
+    maker, revoker = QueueFleet(1), QueueFleet(1)
+    make(revoker, "old")
+    stored = NamedToken("new", "ci", "start", made_at=revoker.now + 1e9)
+    maker.submit(HearRulings((), facts=(stored, replace(stored, name="unrelated", principal="other"))))
+    revoker.submit(RevokeToken(revoked, "fleet", "revoker"))
+    teller, hearer = (maker, revoker) if is_heard_first else (revoker, maker)
+    tell(teller, hearer)
+    assert valid(hearer.catalog) == ({"unrelated"} if revoked == "ci" else set())
+
+
 def test_it_spares_a_namesake_in_a_fleet_that_its_cluster_joins_later():
     member, joiner = QueueFleet(1), QueueFleet(1)
     make(member, "the fleet's")
