@@ -115,7 +115,7 @@ async def check_applied(etcd: Etcd, steps: Steps) -> None:
         each.memberID for each in (await etcd.call(etcd.maintenance.Alarm, request, SLOW_CALL_S)).alarms
     }
     is_staged = await etcd.get(staging.MARKER_KEY) is not None
-    if await etcd.get(codec.FENCE_KEY) in _replaced_fences(steps, alarmed, is_staged):
+    if await etcd.get(codec.FENCE_KEY) in set(_replaced_fences(steps, alarmed, is_staged)):
         with etcd.noting_damage():
             raise codec.DamagedError(b"the count of applied log entries")
 
