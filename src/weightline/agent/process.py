@@ -6,9 +6,7 @@ import logging
 import time
 from collections.abc import Iterator
 from contextlib import AsyncExitStack, contextmanager, suppress
-from logging.handlers import QueueHandler, QueueListener
 from pathlib import Path
-from queue import SimpleQueue
 from random import Random
 
 from msgspec.structs import replace
@@ -77,7 +75,6 @@ async def _serve(config: AgentConfig, config_file: Path | None, network: Network
     # Orders with thousands of starts would set off a collection every few hundred objects.
     gc.set_threshold(20_000)
     async with AsyncExitStack() as cleanup, asyncio.TaskGroup() as tasks:
-        _log_from_a_thread(cleanup)
         await Agent(config, home, config_file, watcher, tasks, network).start(cleanup)
         announce_ready()
         # Or an idle agent would keep the memory of its busiest fetch.
@@ -85,16 +82,6 @@ async def _serve(config: AgentConfig, config_file: Path | None, network: Network
             await asyncio.sleep(TRIM_EVERY_S)
             gc.collect(1)
             kernel.trim_heap()
-
-
-def _log_from_a_thread(cleanup: AsyncExitStack) -> None:
-    """The log may lie on a slow disk, and the event loop must go on sending heartbeats."""
-    records: SimpleQueue[logging.LogRecord] = SimpleQueue()
-    writer = QueueListener(records, *logging.root.handlers)
-    writer.start()
-    cleanup.callback(writer.stop)
-    logging.root.handlers = [QueueHandler(records)]
-    cleanup.callback(setattr, logging.root, "handlers", list(writer.handlers))
 
 
 class Agent:

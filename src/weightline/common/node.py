@@ -61,3 +61,5 @@ def run_until_stopped(name: str, work: Callable[[], Coroutine[None, None, None]]
         while isinstance(first, ExceptionGroup):
             first = first.exceptions[0]
         raise first if isinstance(first, WeightlineError) else group from None
+    finally:
+        logs.flush()

@@ -6,6 +6,7 @@ import logging
 import os
 import sys
 
+from weightline.common import logs
 from weightline.common.config import ControllerConfig
 from weightline.common.node import announce_ready, run_until_stopped
 from weightline.controller import api, console, readiness
@@ -31,6 +32,7 @@ def run(config: ControllerConfig, amend: Amendment | None = None, network: Netwo
         run_until_stopped(config.name, lambda: _serve(config, amend, network))
     except OutgrownError as error:
         log.error("%s", error)
+        logs.flush()
         os.execv(sys.executable, sys.orig_argv)
 
 
