@@ -84,3 +84,25 @@ def test_a_whole_fleet_makes_one_short_notice(telemetry: Telemetry) -> None:
     )
     [notice] = telemetry.notices(2)
     assert "and 995 more" in notice and len(notice) < 400
+
+
+@pytest.mark.parametrize(
+    ("pairs", "beginning"),
+    [
+        (["ab"], "a cannot reach b at"),
+        (["ab", "ac"], "a cannot reach b at h:1 (x), c at"),
+        (["ab", "cb"], "peers cannot reach b at h:1 (x), so"),
+        (
+            ["ac", "ad", "ae", "bc", "bd", "be"],
+            "a cannot reach c at h:1 (x), d at h:1 (x), e at h:1 (x); b cannot",
+        ),
+    ],
+)
+def test_it_is_put_down_to_the_end_that_fails_with_more_machines(pairs: list[str], beginning: str) -> None:
+    telemetry = Telemetry()
+    for machine in "abcde":
+        hear(telemetry, machine, -10)
+    for by, peer in pairs:
+        hear(telemetry, by, 1, FetchDetail(unreachable=(UnreachablePeer(peer, "h:1", "x", 0),)))
+    [notice] = telemetry.notices(2)
+    assert notice.startswith(beginning)

@@ -1,6 +1,7 @@
 """Which machines answer the controllers but not their peers, by the reports of those who tried."""
 
 import math
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from weightline.records.plans import UnreachablePeer
@@ -53,18 +54,29 @@ class Reachability:
         self.went_away(machine)
 
     def notices(self, now: float) -> list[str]:
-        found = []
-        for name, failures in sorted(self._failures.items()):
-            current = (each for by, each in failures.items() if self._stands(each, by, now))
-            if failure := next(current, None):
-                found.append(f"{name} at {failure.peer.address} ({failure.peer.problem})")
-        if not found:
-            return []
-        more = f" and {len(found) - MAX_NAMED} more" if len(found) > MAX_NAMED else ""
-        return [
-            f"peers cannot reach {', '.join(found[:MAX_NAMED])}{more}, so copies come from other machines or "
-            "the origin; check the firewall between machines, and each one's `peer_address`"
+        """The fault may lie at either end, so it is put down to the one that fails with more machines."""
+        failures = [
+            (by, each.peer)
+            for _, tried in sorted(self._failures.items())
+            for by, each in sorted(tried.items())
+            if self._stands(each, by, now)
         ]
+        counts = Counter(name for by, peer in failures for name in (by, peer.name))
+        unreached, missed_by = dict[str, str](), defaultdict[str, list[str]](list)
+        for by, peer in failures:
+            described = f"{peer.name} at {peer.address} ({peer.problem})"
+            if counts[peer.name] > counts[by]:
+                unreached.setdefault(peer.name, described)
+            else:
+                missed_by[by].append(described)
+        found = [f"peers cannot reach {_some(list(unreached.values()))}"] * bool(unreached)
+        worst = sorted(missed_by, key=lambda by: -counts[by])
+        found += [f"{by} cannot reach {_some(missed_by[by])}" for by in worst[:1]]
+        found += [f"{_some(worst[1:])} cannot reach some peers either"] * bool(worst[1:])
+        advice = "check the firewall, the MTU and `peer_address`" + " at both ends" * bool(worst)
+        return [f"{'; '.join(found)}, so copies come from other machines or the origin; {advice}"] * bool(
+            found
+        )
 
     def _stands(self, failure: _Failure, reporter: str, now: float) -> bool:
         since = max(self._heard_since.get(each, math.inf) for each in (reporter, failure.peer.name))
@@ -77,3 +89,7 @@ class Reachability:
             for name, failures in self._failures.items()
         )
         self._failures = {name: failures for name, failures in recent if failures}
+
+
+def _some(items: list[str]) -> str:
+    return ", ".join(items[:MAX_NAMED]) + (f" and {len(items) - MAX_NAMED} more" if items[MAX_NAMED:] else "")
