@@ -194,6 +194,7 @@ class Planner:
             self._requests.forget(host.bit)
             self.queue.forget_masks()
             self._index.forget(host, now)
+            self._index.refusals.forget(host)
 
     def start_changed(self, old: Start | None, new: Start | None, now: float) -> None:
         index, spreading = self._index, self._placer.spreading
@@ -340,7 +341,7 @@ class Planner:
         slow = sorted(self._fleet.hosts[i].name for i in members(self._fleet.slow_disks & self._fleet.usable))
         named = ", ".join(slow[:10]) + (" and more" if slow[10:] else "")
         notice = f"disks are slow on {named}; starts go there only if no other machine has room"
-        return [notice] * bool(slow) + self._requests.notices()
+        return [notice] * bool(slow) + self._index.refusals.notices(now) + self._requests.notices()
 
     def moves(self, now: float, avoid: Callable[[Start], Collection[str]] = lambda start: ()) -> Moves:
         """Queued starts that would be ready sooner elsewhere. Apply each before taking the next."""
@@ -417,6 +418,7 @@ class Planner:
         """Called about once a minute, so it also does what needs doing now and then."""
         self._index.dirty_versions |= self._requests.in_force
         self._warmer.stalled.clear()
+        self._index.refusals.expire(now)
         self._budget.forget()
         return self._histories.save(now)
 

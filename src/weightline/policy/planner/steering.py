@@ -6,6 +6,7 @@ from weightline.policy.planner.advice import Advisor
 from weightline.policy.planner.caching.background import BackgroundWarmer
 from weightline.policy.planner.caching.bursts import BurstPrefetcher
 from weightline.policy.planner.caching.newcomers import Newcomers
+from weightline.policy.planner.caching.relief import Relief
 from weightline.policy.planner.caching.requests import Requests
 from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.copies import CopyIndex
@@ -30,6 +31,7 @@ class Steering:
         self._warmer = warmer
         self._requests = requests
         self._bursts = bursts
+        self._relief = Relief(warmer)
         self._background = background
         self._newcomers = newcomers
         self._advisor = advisor
@@ -53,6 +55,7 @@ class Steering:
         for version in list(dirty):
             index.effort -= 1 + len(version.fetches) // 50
             self._warmer.call_off_hopeless(version, now)
+            self._relief.steer(version, now)
             if self._requests.steer(version, now) | self._bursts.steer(version, now, behind):
                 pause_s = 2 * NEGLIGIBLE_SHARE * max(1.0, index.rates.fetch_s(version))
                 self._review_at.setdefault(version, now + pause_s)

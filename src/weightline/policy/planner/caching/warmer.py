@@ -111,7 +111,8 @@ class Warmer:
         spared: Spared = NONE_SPARED,
     ) -> MachineEntry | None:
         """Has one of the machines that lack it fetch it, in place of copies that are worth less."""
-        index, asked, offers = self.index, why in (Purpose.OPERATOR, Purpose.ROLL), []
+        index, asked, offers = self.index, why in (Purpose.OPERATOR, Purpose.ROLL, Purpose.RELIEF), []
+        others = shun(others, 0 if version.holders else self._fleet.refused)
         others = shun(others, version.of_other_ranks)
         for relative, _ in (*version.bases(), *index.shared_files.relatives(version)):
             others = prefer(others, relative.holders)

@@ -12,6 +12,7 @@ from weightline.policy.planner.index.entities import Fetch, MachineEntry, Purpos
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL, Fleet
 from weightline.policy.planner.index.masks import Mask, assign, members, sample, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE, Rates
+from weightline.policy.planner.index.refusals import Refusals
 from weightline.policy.planner.index.shared_files import SharedFiles
 from weightline.policy.state import CatalogState
 from weightline.records.names import copy_name, part_of, version_of
@@ -35,6 +36,7 @@ class CopyIndex:
         self.rates = rates
         self.fleet = fleet
         self.shared_files = SharedFiles()
+        self.refusals = Refusals(fleet)
         self.versions: dict[str, VersionState] = {}
         self.leading = False
         self.fetching: Mask = 0
@@ -340,6 +342,7 @@ class CopyIndex:
         version = fetch.version
         if fetch.first_done_bytes is None:
             fetch.first_done_bytes = work.done_bytes
+        self.refusals.hear(fetch, work, now)
         if work.done_bytes != fetch.done_bytes:
             fetch.done_bytes, fetch.advanced_at = work.done_bytes, now
         fetch.blocked = work.reason is not None

@@ -33,6 +33,8 @@ class Purpose(Enum):
     OPERATOR = auto()
     ROLL = auto()
     """Onto a machine whose replica a deployment is about to replace."""
+    RELIEF = auto()
+    """For a machine that cannot read the origin, and can then get it from this one."""
     ADOPTED = auto()
     """Found in a report: a repair, or an earlier leader's."""
 
@@ -53,6 +55,8 @@ class Fetch:
     first_done_bytes: int | None = None
     """What the machine had already: shared files, or an earlier try."""
     blocked: bool = False
+    is_stranded: bool = False
+    """It cannot read the origin, and has no other source."""
     roomless: Code | None = None
     """Why it waits, if a last copy must be read before that can make room."""
     waiting: dict[str, Start] = field(default_factory=dict)
@@ -61,6 +65,10 @@ class Fetch:
     def is_awaited(self) -> bool:
         """By a start, or by a running server. Only a start can go elsewhere."""
         return bool(self.waiting) or self.version in self.host.given
+
+    @property
+    def is_untried_relief(self) -> bool:
+        return self.purpose is Purpose.RELIEF and self.done_bytes <= (self.first_done_bytes or 0)
 
     def remaining_s(self, now: float) -> float:
         """The longer a fetch is overdue, the longer it is likely to take yet."""

@@ -57,6 +57,8 @@ class Fleet:
         self.slow: Mask = 0
         """Found slow in a fan-out that is still under way."""
         self.slow_disks: Mask = 0
+        self.refused: Mask = 0
+        """Machines that have lately been unable to read the origin."""
         self.awaited: Mask = 0
         """Machines on which a start waits for a fetch."""
         self.spares: Mask = 0

@@ -139,13 +139,15 @@ class Placer:
         settled: list[tuple[StartSpec, str | None]] = []
         unready = without(fleet.unready(version) & version.incoming, _begun(version))
         lacking_room = unready | self._roomless(version, now)
+        # The origin may be away for them too.
+        untried = sum([f.host.bit for f in version.fetches.values() if f.is_untried_relief])
         for fetch in awaited:
             if fetch.roomless:
                 yield from self._to_ready_room(fetch, need_of, now)
                 continue
             remaining_s, slow = fetch.remaining_s(now), slow_ones & fetch.host.bit
             # Only a start on a slow machine begins again from nothing.
-            worse = slow_ones | lacking_room | fetch.host.bit
+            worse = slow_ones | lacking_room | untried | fetch.host.bit
             within = without(fleet.usable if slow else version.holders | version.incoming, worse)
             settled_here = settled.copy() if slow else settled
             for start in list(fetch.waiting.values()):

@@ -105,6 +105,8 @@ class SoonestReady:
             first = min(fetches, key=lambda fetch: fetch.remaining_s(now))
             yield min(first.remaining_s(now), fetch_s), first.host.bit, "is already fetching it"
         clear = without(candidates, fleet.awaited | fleet.slow | version.slow | holders | version.incoming)
+        if fleet.refused and not version.holders:
+            clear = shun(clear, fleet.refused)
         if version.whole:
             clear = shun(clear, without(version.of_other_ranks, version.at_hand))
         for base, delta_bytes in version.bases():

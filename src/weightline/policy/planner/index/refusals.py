@@ -1,0 +1,51 @@
+"""The machines that have lately been unable to read the origin."""
+
+from weightline.policy.planner.index.entities import Fetch, MachineEntry
+from weightline.policy.planner.index.fleet import Fleet
+from weightline.policy.planner.index.masks import without
+from weightline.records.reasons import Code
+from weightline.records.reports import CopyWork
+
+MEMORY_S = 600.0
+MAX_NAMED = 5
+
+
+class Refusals:
+    """Keeps each until it is old, or the same machine is seen to read the origin."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet = fleet
+        self._latest: dict[MachineEntry, tuple[Fetch, str, float]] = {}
+
+    def hear(self, fetch: Fetch, work: CopyWork, now: float) -> None:
+        host, detail, reason = fetch.host, work.detail, work.reason
+        fetch.is_stranded = False
+        if detail and reason and reason.code is Code.ORIGIN_UNAVAILABLE:
+            if any(stripe.is_stranded for stripe in detail.stripes):
+                fetch.is_stranded, self._latest[host] = True, (fetch, reason.message, now)
+                self._fleet.refused |= host.bit
+        elif host in self._latest and detail and detail.sources == ("origin",) and work.bytes_per_s:
+            self.forget(host)
+
+    def forget(self, host: MachineEntry) -> None:
+        self._latest.pop(host, None)
+        self._fleet.refused = without(self._fleet.refused, host.bit)
+
+    def expire(self, now: float) -> None:
+        for host in [host for host, (_, _, at) in self._latest.items() if abs(now - at) > MEMORY_S]:
+            self.forget(host)
+
+    def notices(self, now: float) -> list[str]:
+        """Only a copy that another machine got with no such trouble shows that the fault is their own."""
+        self.expire(now)
+        found = sorted(
+            (host.name, message)
+            for host, (fetch, message, _) in self._latest.items()
+            if host.usable and without(fetch.version.holders, self._fleet.refused)
+        )
+        named = ", ".join(name for name, _ in found[:MAX_NAMED]) + (" and more" if found[MAX_NAMED:] else "")
+        return [
+            f"{named} could not read the origin ({message}), although other machines could; "
+            "check the credentials and the firewall there"
+            for _, message in found[:1]
+        ]
