@@ -243,6 +243,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [bad_release_loses_a_rolls_room](bugs/bad_release_loses_a_rolls_room.md) | A roll lost its room when its first new server failed |
 | [bad_release_returns_from_its_trial](bugs/bad_release_returns_from_its_trial.md) | A halted bad release came back after a moment of silence, a cordon or a count of 0 |
 | [bad_sector_at_origin_is_never_flagged](bugs/bad_sector_at_origin_is_never_flagged.md) | A bad sector at the own origin looked like an outage |
+| [black_hole_is_blamed_on_sound_peers](bugs/black_hole_is_blamed_on_sound_peers.md) | `status` named the sound machines when one link dropped large packets |
+| [blocked_log_freezes_the_controllers](bugs/blocked_log_freezes_the_controllers.md) | A log that nobody read froze the controllers |
 | [boot_trim_deletes_cache_in_use](bugs/boot_trim_deletes_cache_in_use.md) | The trim at start-up deleted a cache in use |
 | [broken_deployment_starves_an_equal](bugs/broken_deployment_starves_an_equal.md) | A deployment that never started kept idle GPUs from an equal |
 | [broken_group_does_not_preempt](bugs/broken_group_does_not_preempt.md) | A group that lost a machine stayed down beside preemptible work |
@@ -714,6 +716,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [parts_that_fit_are_called_too_large](bugs/parts_that_fit_are_called_too_large.md) | A group whose parts fit was refused with `model_too_large` |
 | [pass_outlives_a_revocation](bugs/pass_outlives_a_revocation.md) | A pass outlived a revocation by two days |
 | [passing_404_is_remembered_as_damage](bugs/passing_404_is_remembered_as_damage.md) | A passing 404 was remembered as wrong bytes |
+| [path_of_the_api_url_is_dropped](bugs/path_of_the_api_url_is_dropped.md) | The client dropped the path of a controller's URL |
 | [pause_fails_fetch_as_too_slow](bugs/pause_fails_fetch_as_too_slow.md) | A machine's own pause failed its fetch |
 | [paused_agent_dies_of_late_news](bugs/paused_agent_dies_of_late_news.md) | An agent that was paused while it confirmed an eviction crashed |
 | [paused_agent_evicts_on_an_old_word](bugs/paused_agent_evicts_on_an_old_word.md) | A paused agent evicted on an old word |
@@ -734,6 +737,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [priority_on_old_agents_ends_replacement](bugs/priority_on_old_agents_ends_replacement.md) | A priority that old agents could not carry ended replacement |
 | [private_folder_in_a_copy_stops_all_starts](bugs/private_folder_in_a_copy_stops_all_starts.md) | A private folder inside one copy stopped every start on the machine |
 | [program_in_memory_cannot_run](bugs/program_in_memory_cannot_run.md) | A version in memory could not run its programs |
+| [proxies_and_firewalls_end_quiet_calls](bugs/proxies_and_firewalls_end_quiet_calls.md) | Proxies held streams back and ended long calls, and firewalls forgot idle connections |
 | [publish_among_many_deployments_stops_all_writes](bugs/publish_among_many_deployments_stops_all_writes.md) | With many deployments, one publish stopped all writes |
 | [publish_gives_up_before_45_s](bugs/publish_gives_up_before_45_s.md) | A publish gave up on the origin before the promised 45 s |
 | [publisher_deletes_another_teams_files](bugs/publisher_deletes_another_teams_files.md) | A publisher's pass could delete the bytes of saved versions |
@@ -1014,6 +1018,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [start_fails_while_the_holder_lists_its_disk](bugs/start_fails_while_the_holder_lists_its_disk.md) | A start failed while the only holder listed its disk |
 | [start_fails_while_the_holder_restarts](bugs/start_fails_while_the_holder_restarts.md) | A start failed with `origin_changed` while the only holder's agent restarted |
 | [start_hangs_after_restore](bugs/start_hangs_after_restore.md) | After a restore, machines took up no new start of a later version |
+| [start_stays_where_the_origin_is_refused](bugs/start_stays_where_the_origin_is_refused.md) | Starts waited and failed on the one machine that could not read the origin |
 | [start_times_out_while_holders_read](bugs/start_times_out_while_holders_read.md) | A start timed out while holders read the copy that it had to evict |
 | [start_waits_for_ever_on_a_refused_file](bugs/start_waits_for_ever_on_a_refused_file.md) | A start waited for ever while the proof of a last copy kept failing |
 | [starts_of_two_sites_share_an_id](bugs/starts_of_two_sites_share_an_id.md) | Starts in different sites got the same id |

@@ -68,7 +68,8 @@ class Controller:
 
     def __init__(self, url: str, tls: ssl.SSLContext | None) -> None:
         self.url = url
-        self.host, self._port = _address(url)
+        self.host, self._port, self.path = _address(url)
+        """A gateway may serve the API under a path."""
         self._tls = tls
         self._idle: deque[Connection] = deque()
         self._pid = os.getpid()
@@ -120,13 +121,15 @@ class Controller:
                 self._idle.pop().close()
 
 
-def _address(url: str) -> tuple[str, int | None]:
+def _address(url: str) -> tuple[str, int | None, str]:
     try:
         parts = urlsplit(url.strip())
         if parts.scheme not in ("http", "https") or not parts.hostname or " " in parts.hostname:
             raise ValueError("write it like https://HOST:PORT")
         if parts.scheme == "http" and not is_loopback(parts.hostname):
             raise ValueError("plain HTTP would expose the token; use https")
-        return parts.hostname, parts.port
+        if parts.query or parts.fragment or parts.username is not None:
+            raise ValueError("it cannot have a user, a query or a fragment")
+        return parts.hostname, parts.port, parts.path.rstrip("/")
     except ValueError as error:
         raise WeightlineError(Code.BAD_CONFIG, f"bad controller URL {url!r}: {error}") from None

@@ -24,7 +24,7 @@ from weightline.net.pki.identity import KEY_EXCHANGE
 from weightline.records.anywhere import RECALLING_SHARES, SITE_UNREACHABLE
 from weightline.records.keys import OUT_OF_TIME
 from weightline.records.reasons import PASSING, Code, WeightlineError
-from weightline.records.views import Failure
+from weightline.records.views import LATE_HEADER, Failure
 
 HEDGE_S = 0.7
 """When a call is also sent to the next controller.
@@ -65,6 +65,11 @@ class Call:
     stream: bool = False
     instead_of_retrying: str | None = None
     """If set, a copy that may have had its effect is not sent again, and this tells the user what to do."""
+
+
+class _Late(msgspec.Struct):
+    status: int
+    body: msgspec.Raw
 
 
 def at_site(path: str, site: str | None) -> str:
@@ -145,7 +150,9 @@ class Attempt:
                 return
             self.sent = True
         asked_at = time.monotonic()
-        self.connection.request(call.method, call.path, call.body, call.headers)
+        self.connection.request(
+            call.method, self.controller.path + call.path, call.body, {**call.headers, LATE_HEADER: "true"}
+        )
         self.response = response = self.connection.getresponse()
         self.delay_s = time.monotonic() - asked_at
         if response.status == 200 and call.stream:
@@ -153,7 +160,11 @@ class Attempt:
         self.body = response.read()
         if response.headers.get_content_type() != "application/json":
             raise HTTPException(f"HTTP {response.status} {response.reason}, not from a Weightline controller")
-        if response.status == 200:
+        status = response.status
+        if response.getheader(LATE_HEADER):
+            late = msgspec.json.decode(self.body, type=_Late)
+            status, self.body = late.status, bytes(late.body)
+        if status == 200:
             return
         self.error = WeightlineError.of(msgspec.json.decode(self.body, type=Failure).reason)
         if self.error.reason.code is Code.OVERLOADED:

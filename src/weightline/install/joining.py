@@ -114,7 +114,7 @@ def _call(
     try:
         plain = lookup.connect(connection.host, connection.port, _CALL_TIMEOUT_S)
         connection.sock = trust.wrap_socket(plain, server_hostname=connection.host)
-        connection.request("POST" if body else "GET", path, body, headers)
+        connection.request("POST" if body else "GET", urlsplit(url).path.rstrip("/") + path, body, headers)
         address = connection.sock.getsockname()[0]
         response = connection.getresponse()
         reply = response.read(_MAX_REPLY_BYTES)

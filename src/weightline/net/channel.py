@@ -130,6 +130,7 @@ async def connect(
     plain, idle = await _reach(host, port, timeout_s)
     secure = None
     if not plain.is_closing():
+        lookup.keep_alive(plain.get_extra_info("socket"))
         secure = await loop.start_tls(
             plain, idle, context, server_hostname=host, ssl_handshake_timeout=timeout_s
         )

@@ -16,6 +16,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from itertools import chain, zip_longest
 
+KEEPALIVE_S = 25
 FRESH_S = 5.0
 REFRESH_WAIT_S = 0.1
 """How long a caller waits for a new answer when there is an older one."""
@@ -88,8 +89,18 @@ def connect(host: str, port: int, timeout_s: float) -> socket.socket:
         else:
             note_reached(host, address)
             connection.settimeout(timeout_s)
+            keep_alive(connection)
             return connection
     raise errors[0]
+
+
+def keep_alive(connection: socket.socket) -> None:
+    """A NAT gateway or firewall forgets a quiet connection within minutes, and tells neither end."""
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    # macOS, where clients may run, has another name for it.
+    idle = getattr(socket, "TCP_KEEPIDLE", None) or vars(socket)["TCP_KEEPALIVE"]
+    connection.setsockopt(socket.IPPROTO_TCP, idle, KEEPALIVE_S)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_S)
 
 
 def with_time_limits(addresses: list[str], timeout_s: float) -> Iterator[tuple[str, float]]:

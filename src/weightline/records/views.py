@@ -430,6 +430,8 @@ class VerifyBody(Body):
     version: Name | None = None
 
 
+LATE_HEADER = "Weightline-Late"
+"""In a call, it lets a long reply begin early. In a reply, it says that the body has the real status."""
 PUBLISHING_HEADER = "Weightline-Publishing"
 """On a publisher's first call. It uploads to the origin by itself, so a drill must refuse it before that."""
 ORIGIN = "(origin)"

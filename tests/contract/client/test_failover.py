@@ -31,6 +31,7 @@ class Controllers:
         self.own: dict[int, object] = {}
         self.delays_s: dict[int, float] = {}
         self.connections: list[int] = []
+        self.paths: list[str] = []
         self.done = threading.Event()
         outer = self
 
@@ -44,6 +45,7 @@ class Controllers:
             def do_POST(self) -> None:
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 outer.requests.append((self.server.server_port, self.headers["Idempotency-Key"], body))
+                outer.paths.append(self.path)
                 reply = outer.replies.pop(0) if outer.replies[1:] else outer.replies[0]
                 reply = outer.own.get(self.server.server_port, reply)
                 outer.done.wait(outer.delays_s.get(self.server.server_port, 0))
@@ -96,6 +98,28 @@ def test_a_call_moves_on_with_the_same_key_and_stays_with_the_controller_that_an
     port, key, body = controllers.requests[len(ports)]
     assert port == ports[-1]
     assert (key != keys[0], body != bodies[0]) == (True, True)
+
+
+@pytest.mark.parametrize("path", ["/weightline", "/weightline/"])
+def test_a_call_goes_under_the_path_of_the_url(controllers, path):
+    controllers.replies = [EMPTY]
+    with Client([controllers.urls[0] + path], "token", timeout_s=60) as client:
+        client.start("m:1")
+    assert controllers.paths == ["/weightline/v1/starts"]
+
+
+@pytest.mark.parametrize("url", ["https://h/?site=a", "https://h/#a", "https://me:secret@h"])
+def test_a_url_with_more_than_a_path_is_refused(url):
+    with pytest.raises(WeightlineError, match="bad controller URL"):
+        ClientControllers([url], None)
+
+
+def test_an_idle_connection_keeps_a_firewall_from_forgetting_it(controllers):
+    controllers.replies = [EMPTY]
+    idle = ClientControllers(controllers.urls, None).ask(Call("POST", "/", b"", {}, 60)).connection.sock
+    assert idle.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+    assert idle.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) <= 30
+    idle.close()
 
 
 def test_a_call_that_must_not_be_repeated_moves_on_only_while_it_cannot_have_acted(controllers):

@@ -50,6 +50,19 @@ def names(monkeypatch):
     server.answering.set()
 
 
+async def test_a_quiet_channel_keeps_a_firewall_from_forgetting_it(tmp_path):
+    credentials = Authority.create(tmp_path / "a").issue(tmp_path / "c", Role.CONTROLLER, "c")
+    listener = listening_socket("127.0.0.1", 0)
+    with closing(AcceptQueue(listener, credentials.server_context(), asyncio.Protocol)):
+        address, context = f"127.0.0.1:{listener.getsockname()[1]}", credentials.client_context()
+        with closing(
+            await connect(address, context, lambda: Channel(msgpack.Decoder(str), None), 60)
+        ) as quiet:
+            line = quiet._transport.get_extra_info("socket")
+            assert line.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+            assert line.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) <= 30
+
+
 async def test_a_look_up_may_take_longer_than_the_limit_for_connecting(names, tmp_path):
     credentials = Authority.create(tmp_path / "a").issue(tmp_path / "c", Role.CONTROLLER, "c")
     listener = listening_socket("127.0.0.1", 0)

@@ -24,6 +24,12 @@ def serving(http):
     return http("GET", "/v1/cluster").status == 200
 
 
+@pytest.mark.parametrize("path", ["/v1/events", "/v1/endpoints/stream"])
+def test_a_stream_tells_a_proxy_not_to_hold_it_back(controllers, path):
+    with controllers[0].open("GET", path) as stream:
+        assert stream.headers["X-Accel-Buffering"] == "no"
+
+
 def test_a_stream_resumes_exactly_on_any_controller_even_a_restarted_one(cluster, controllers):
     with controllers[0].open("GET", "/v1/events") as stream, cluster.client() as client:
         made = {start.id for start in run_replicas(cluster, "m:1", 4)}

@@ -41,6 +41,7 @@ def test_a_call_that_names_a_site_is_answered_there_under_its_key(lab, paris, tm
     with http.open("GET", "/v1/events?site=oslo") as stream:
         [start] = oslo.start("chat:1", key="once")
         assert next(read_events(stream)).start["id"] == start.id
+        assert stream.headers["X-Accel-Buffering"] == "no"
     [running] = oslo.wait([start], PATIENCE_S)
     assert (running.state, running.site) == (State.RUNNING, "oslo")
     with lab.client("oslo") as direct:

@@ -20,6 +20,8 @@ TICK_S = 0.25
 CUT_OFF_S = 3.0
 """The scheduler commits several times a second, so an image that is still for this long is cut off."""
 EVENT_STREAM = "text/event-stream"
+STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
+"""Without the second, nginx holds a reply back until its buffer is full."""
 
 Reader = Callable[[Position], tuple[list[bytes], Position]]
 
@@ -77,7 +79,7 @@ async def stream(
         events, reached = read(after)
         return [viewer.censor(b"".join(events))], reached
 
-    response = web.StreamResponse(headers={"Cache-Control": "no-store", "Last-Event-ID": str(position)})
+    response = web.StreamResponse(headers={**STREAM_HEADERS, "Last-Event-ID": str(position)})
     response.content_type = EVENT_STREAM
     with suppress(ConnectionError):
         await response.prepare(request)

@@ -5,7 +5,7 @@ import logging
 import socket
 import time
 from collections.abc import AsyncIterator, Callable, Iterable
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
 from functools import cache, partial
 from typing import Any
 from urllib.parse import urlsplit
@@ -46,6 +46,7 @@ from weightline.controller.api.connections import Connection, Strangers
 from weightline.controller.api.context import Api
 from weightline.controller.api.errors import failure_response
 from weightline.controller.api.inputs import ALL_SITES, check_conditions, read_arguments, read_site
+from weightline.controller.api.late import LateReply
 from weightline.controller.api.openapi import describe
 from weightline.controller.api.principals import forwarded_by, token_of
 from weightline.controller.api.replies import UnreadReplies
@@ -61,6 +62,7 @@ from weightline.records.limits import MAX_REQUEST_BYTES
 from weightline.records.names import shown
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.teams import Principal
+from weightline.records.views import LATE_HEADER
 
 log = logging.getLogger(__name__)
 
@@ -222,12 +224,15 @@ class _Front:
             return failure_response(self._overloaded)
         began = time.monotonic()
         self._unread.offer(caller.source, request)
+        late = LateReply(request)
+        is_long = route and route.lane is Lane.LONG and route.content_type == "application/json"
         try:
             if not (route or request.path == "/" or request.path.startswith(OPEN_PATHS)):
                 await self._authorise(request, None)
-            response = await (
-                self._answer(request, caller, waited_s) if route else _in_time(handler, request)
-            )
+            with late.beating() if is_long and LATE_HEADER in request.headers else nullcontext():
+                response = await (
+                    self._answer(request, caller, waited_s) if route else _in_time(handler, request)
+                )
             self._make_room(caller, request, response)
         except WeightlineError as error:
             if error.reason.code is Code.OVERLOADED:
@@ -253,7 +258,7 @@ class _Front:
         metrics.REQUESTS.labels(call, response.status).inc()
         if route and route.lane is not Lane.STREAM:
             metrics.SECONDS.labels(call).observe(time.monotonic() - began)
-        return await self._unread.send(caller.source, request, response)
+        return await self._unread.send(caller.source, request, await late.finish(response))
 
     def _route_for(self, request: web.Request) -> Route:
         route = self._route_of[request.match_info.route]

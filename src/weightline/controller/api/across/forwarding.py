@@ -38,7 +38,7 @@ _CALL_HEADERS = (
     "Accept",
     PUBLISHING_HEADER,
 )
-_REPLY_HEADERS = ("ETag", "Retry-After", "Last-Event-ID", "Cache-Control")
+_REPLY_HEADERS = ("ETag", "Retry-After", "Last-Event-ID", "Cache-Control", "X-Accel-Buffering")
 """A guest must not set cookies or serve pages under this site's name."""
 _ONLY_AT_HOME = ("/v1/catalog/restore", "/v1/catalog/accept-loss")
 """They end the term of the leader that would carry their replies."""
