@@ -103,7 +103,12 @@ class _End:
         self._network = network
         self._moving = False
 
-    def get_extra_info(self, name: str) -> dict:
+    def setsockopt(self, *option: int) -> None:
+        """No firewall here forgets a connection."""
+
+    def get_extra_info(self, name: str) -> "dict | _End":
+        if name == "socket":
+            return self
         if self.visitor:
             return {"subject": self.visitor.subject}
         node, credential = self.other.process.node, self.other.process.credential
