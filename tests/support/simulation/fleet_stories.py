@@ -420,10 +420,10 @@ async def a_guest_forgets_before_any_trusted_site_can_keep_its_list(world: Share
         await guest.back_up(),
         [each.core.sites.serve.__self__._handlers for each in a.controllers],
     )
-    unknown_before_the_upgrade = [table.pop(KEEP.name) for table in tables]
+    handlers = [table.pop(KEEP.name) for table in tables]
     await guest.submit(commands.ForgetMachines(("m0",)))
-    await guest.leader.core.recovery.secure()
-    for table, handler in zip(tables, unknown_before_the_upgrade, strict=True):
+    assert await _cause_of(guest.leader.core.recovery.secure()) == "not_yet_lasting"
+    for table, handler in zip(tables, handlers, strict=True):
         table[KEEP.name] = handler
     await asyncio.sleep(10)
     await _lose_everything(guest, backup)

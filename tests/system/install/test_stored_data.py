@@ -5,6 +5,7 @@ import shutil
 import tarfile
 from pathlib import Path
 
+import psutil
 import pytest
 
 from tests.support.clusters.local import eventually, sha256_of_files
@@ -21,6 +22,7 @@ def test_a_new_cluster_takes_over_what_a_release_stored(release: str) -> None:
             archive.extractall(cluster.root, filter="tar")
         listed, files = json.loads((cluster.root / "listed.json").read_text()), inodes(cluster)
         cluster.start("origin", "origin")
+        eventually(lambda: psutil.Process(cluster.processes["origin"].pid).net_connections("tcp"))
         generation = json.loads(cluster.run("catalog", "backup", cluster.root / "empty", "--json"))[
             "generation"
         ]
