@@ -8,9 +8,10 @@ from typing import TYPE_CHECKING, Annotated
 from cyclopts import App, Parameter
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption, own_file
-from weightline.cli.output import print_json, print_table, printable
+from weightline.cli.output import format_time, print_json, print_table, printable
 from weightline.cli.usage import UsageError
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.units import format_bytes
 
 if TYPE_CHECKING:
     from collections.abc import Sequence
@@ -48,18 +49,35 @@ def status(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
 
 
 @catalog.command
-def backup(file: Path, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+def backups(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """List the backups that the leader has left at the origin, newest first. Works without a majority."""
+    from weightline.records.views import Page
+
+    found = _connect(cluster).backups()
+    if json:
+        return print_json(Page(found))
+    rows = (
+        (each.name, format_time(each.taken_at), each.generation, format_bytes(each.bytes)) for each in found
+    )
+    return print_table(["NAME", "TAKEN", "GENERATION", "SIZE"], rows)
+
+
+@catalog.command
+def backup(
+    file: Path, /, *, stored: str | None = None, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
     """Save the whole catalog to FILE, while the cluster goes on working.
 
     Args:
         file: Where to write it. An older backup there is replaced, and any other file is refused.
+        stored: Save this one of `weightline catalog backups` instead. Works without a majority.
     """
     from weightline.etcd.backup import backup_target
 
     if file == Path("-"):
         raise UsageError("a backup is checked on disk, so name a file instead of `-`")
     file = backup_target(file.expanduser())
-    info = _connect(cluster).back_up(file)
+    info = _connect(cluster).back_up(file, stored=stored)
     size = file.stat().st_size
     if json:
         print_json(

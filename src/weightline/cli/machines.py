@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import TypeVar
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption, parse_within
-from weightline.cli.output import format_counts, print_json, print_table, printable
+from weightline.cli.output import format_counts, format_seconds, print_json, print_table, printable
 from weightline.cli.usage import UsageError
 from weightline.client import Client
 from weightline.client.calls.fleet import MachineAction
@@ -43,6 +43,7 @@ def status(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
         ("Versions", f"{found.versions}, in {found.copies} copies"),
         ("Starts", format_counts(found.starts) or "none"),
         ("Deployments", found.deployments),
+        *([] if found.backup_age_s is None else [("Backup", f"{format_seconds(found.backup_age_s)} ago")]),
         *(("Console", f"{c.api}/console/") for c in found.controllers if c.name == found.leader and c.api),
         *(("Notice", notice) for notice in found.notices),
     ]

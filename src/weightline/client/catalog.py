@@ -21,6 +21,7 @@ from weightline.common.files import sync
 from weightline.etcd.backup import BackupInfo, backup_target, check_backup
 from weightline.records import replicas as views
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.views import Page
 
 _PROBE_S = 2.0
 _REFUSALS = (Code.UNAUTHORIZED, Code.FORBIDDEN, Code.OVERLOADED)
@@ -49,13 +50,21 @@ class CatalogClient(Client):
         with ThreadPoolExecutor() as pool:
             return list(filter(None, pool.map(ask, replicas)))
 
-    def back_up(self, path: Path) -> BackupInfo:
-        """The file appears only once it is whole, checked and on disk. A link is followed, and stays."""
+    def backups(self) -> list[views.BackupView]:
+        """Lists those that the leader has left at the origin, newest first. It works without a majority."""
+        return self.call("GET", "/v1/catalog/backups", Page[views.BackupView]).items
+
+    def back_up(self, path: Path, *, stored: str | None = None) -> BackupInfo:
+        """Saves the catalog as it is, or as it is in the `stored` backup of that name.
+
+        The file appears only once it is whole, checked and on disk. A link is followed, and stays.
+        """
+        source = "/v1/catalog/backup" if stored is None else f"/v1/catalog/backups/{segment(stored)}"
         reach = self._access.current()
         path, headers = backup_target(path), reach.headers
         with NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as draft:
             answer = reach.controllers.ask(
-                Call("GET", at_site("/v1/catalog/backup", self.site), None, headers, 30.0, True)
+                Call("GET", at_site(source, self.site), None, headers, LONG_CALL_S if stored else 30.0, True)
             )
             try:
                 shutil.copyfileobj(answer.response, draft)

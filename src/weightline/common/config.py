@@ -104,6 +104,8 @@ class ControllerConfig(Config, kw_only=True):
     """The silence after which a machine is declared dead."""
     stall_timeout_s: Seconds = 300.0
     """The time without progress after which a start fails."""
+    backup_every_s: Seconds = 3600.0
+    """The time between the leader's backups of the catalog, of which the origin keeps the last 24."""
     policy: Literal["weightline"] = "weightline"
     """It has no effect, and is accepted so that older files still open."""
     link_bytes_per_s: Size | None = None

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from weightline.common.config import ControllerConfig
+from weightline.controller.backups import Backups
 from weightline.controller.clock import STARVED_STRETCH, TICK_S, TOLERANCE_S
 from weightline.controller.departures import Departures
 from weightline.controller.expiry import Expiry
@@ -155,6 +156,7 @@ class Core:
         self.survey = Survey(self.sites, self._hearsay, self.recovery.lists_at_origin)
         Newcomers(self.sites, self.origin, self._hearsay, self.recovery.saver_ids)
         self.retainer = Retainer(self)
+        self.backups = Backups(self)
         self.consents = Consents(
             self.sites,
             self.recovery.secure,
@@ -203,6 +205,7 @@ class Core:
             tasks.create_task(self.run_scheduling())
             tasks.create_task(self.recovery.run())
             tasks.create_task(self.recovery.beacon.run())
+            tasks.create_task(self.backups.run())
             tasks.create_task(self.audit.run())
             tasks.create_task(keep_telling_neighbours(self))
             tasks.create_task(self.departures.see_off(lambda: self.leader() == self.config.name, self.now))
@@ -268,7 +271,9 @@ class Core:
         return self._leadership.scheduler.anywhere.offer(site, spec)
 
     def notices(self) -> list[str]:
-        notices = self.catalog.notices() + self.recovery.notices() + self.audit.notices()
+        notices = (
+            self.catalog.notices() + self.recovery.notices() + self.backups.notices() + self.audit.notices()
+        )
         notices += (
             self._origin_probe.notices() + self.origin_tokens.notices() + self._expiry.notices(self.now())
         )

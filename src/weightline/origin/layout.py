@@ -9,6 +9,7 @@
     versions/*.purging  its purge has begun and not ended, so no further cluster may save it
     versions/*.by-ID    that cluster has saved the version too, although the claim is another's
     spares/VERSION      a second copy of versions/VERSION, written once the name is settled
+    backups/ID/...      that cluster's backups of its catalog, encrypted
     catalogs/ID/...     that cluster's lists of what a restore must not undo
     controllers/ID/...  that cluster's list of controllers, once it has changed or a restore has been made
     fleets/ID/...       the site that owns each name in that fleet, and a trace of each invitation
@@ -48,6 +49,7 @@ DATA_MARKS = f"{FILES}/data"
 HOLDS = f"{FORMAT}/holds"
 VERSIONS = f"{FORMAT}/versions"
 SPARES = f"{FORMAT}/spares"
+BACKUPS = f"{FORMAT}/backups"
 CATALOGS = f"{FORMAT}/catalogs"
 CONTROLLERS = f"{FORMAT}/controllers"
 FLEETS = f"{FORMAT}/fleets"

@@ -35,6 +35,16 @@ class CatalogView(View):
     """It has restored a backup with `drill`, so it only reads the origin."""
 
 
+class BackupView(View):
+    """A backup that the leader has left at the origin."""
+
+    name: str
+    taken_at: float
+    generation: int
+    revision: int
+    bytes: int
+
+
 class NewGeneration(View):
     generation: int
     recovered_versions: tuple[str, ...]
@@ -98,4 +108,5 @@ class SharedSettings(View):
     agent_origin: OriginPlace | None = None
     link_bytes_per_s: int | None = None
     rack_bytes_per_s: int | None = None
+    backup_every_s: float = 3600.0
     origin_bytes_per_s: int | None = None

@@ -605,3 +605,5 @@ class StatusView(ClusterView):
     versions: int
     copies: int
     deployments: int
+    backup_age_s: float | None = None
+    """That of the catalog's newest backup at the origin, or null if none is known."""

@@ -3,7 +3,7 @@
 import asyncio
 import errno
 import secrets
-from collections.abc import Collection
+from collections.abc import AsyncIterator, Collection
 from contextlib import suppress
 from pathlib import Path
 from time import monotonic
@@ -21,6 +21,7 @@ from weightline.controller.restoring import plan_restore
 from weightline.records import replicas as views
 from weightline.records.names import check_name
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.views import Page
 
 _RECOVERY_S = 300.0
 _ORIGIN_PATIENCE_S = 10.0
@@ -68,6 +69,31 @@ async def back_up_catalog(api: Api, request: web.Request) -> web.StreamResponse:
     """Download the whole catalog at one revision. It ends with a checksum, which a restore checks."""
     await api.catch_up()
     blocks = await operations.back_up(api.core.catalog)
+    return await _send(api, request, blocks)
+
+
+@routes("GET /v1/catalog/backups", "admin", Lane.LONG)
+async def list_backups(api: Api) -> Page[views.BackupView]:
+    """List the backups that the leader has left at the origin, newest first. It needs no open catalog."""
+    found = await api.core.backups.readable()
+    return Page(
+        [
+            views.BackupView(b.name, b.taken_at, b.generation, b.revision, sum(sizes.values()))
+            for b, sizes in found
+        ]
+    )
+
+
+@routes("GET /v1/catalog/backups/{name}", "admin", Lane.LONG, "application/octet-stream")
+async def download_backup(api: Api, name: str, request: web.Request) -> web.StreamResponse:
+    """Download one of those backups, decrypted and ready for a restore."""
+    # A damaged one must be named before the reply begins.
+    async for _ in await api.core.backups.read(name):
+        pass
+    return await _send(api, request, await api.core.backups.read(name))
+
+
+async def _send(api: Api, request: web.Request, blocks: AsyncIterator[bytes]) -> web.StreamResponse:
     response = web.StreamResponse(headers={"Content-Type": "application/octet-stream"})
     await response.prepare(request)
     try:

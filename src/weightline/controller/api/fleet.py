@@ -155,6 +155,7 @@ async def sum_up(api: Api, cluster: views.ClusterView, viewer: Viewer = WHOLE_FL
         versions=sum(map(viewer.may_use, api.state.versions)) if viewer.team else len(api.state.versions),
         copies=tally.totals["copies"],
         deployments=sum(map(viewer.owns, api.state.deployments)),
+        backup_age_s=api.core.backups.age_s,
     )
 
 

@@ -127,6 +127,10 @@ class OwnGauges:
             yield _by_state(
                 "attachments", "Attachments, once for each replica.", self.api.render.attached.counts
             )
+        age = GaugeMetricFamily("weightline_backup_age_seconds", "Of the catalog's newest backup, if any.")
+        if (age_s := core.backups.age_s) is not None:
+            age.add_metric([], age_s)
+        yield age
         leads = self.is_current and core.leader() == core.config.name
         for name, meaning, value in (
             ("leader", "1 if this controller runs the scheduler.", leads),

@@ -1,6 +1,7 @@
 """Issuing certificates."""
 
 import hashlib
+import hmac
 import ipaddress
 import secrets
 from collections.abc import Sequence
@@ -50,6 +51,11 @@ class Authority:
     @property
     def expires_at(self) -> float:
         return self._certificate.not_valid_after_utc.timestamp()
+
+    def secret_for(self, purpose: str) -> bytes:
+        """32 bytes that only the holders of this authority's key can know."""
+        number = self._key.private_numbers().private_value
+        return hmac.digest(str(number).encode(), purpose.encode(), "sha256")
 
     @classmethod
     def create(cls, folder: Path) -> "Authority":
