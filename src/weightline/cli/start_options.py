@@ -29,6 +29,7 @@ class Wanted:
         preemptible: Give way to any start of a higher priority.
         anywhere: In whichever sites they will be ready soonest.
         region: With --anywhere: only this region or site. Repeats.
+        digest: Refuse unless the version has this digest, which `weightline versions NAME:TAG` shows.
     """
 
     replicas: Annotated[int, Parameter(name=["--replicas", "-n"]), _WHOLE] = 1
@@ -44,6 +45,7 @@ class Wanted:
     preemptible: Flag = False
     anywhere: Flag = False
     region: list[str] | None = None
+    digest: str | None = None
 
     @property
     def options(self) -> StartOptions:
@@ -60,6 +62,7 @@ class Wanted:
             preemptible=self.preemptible,
             anywhere=self.anywhere,
             regions=[name.strip() for word in self.region or () for name in word.split(",")],
+            digest=self.digest,
         )
 
 

@@ -38,7 +38,7 @@ def versions(
     found = client.get_version(version)
     _print_version(found, json)
     if not json:
-        print()
+        print(f"\nDigest: {found.digest}\n" if found.digest else "")
         rows = ((file.path, format_bytes(file.bytes), file.sha256) for file in found.files)
         print_table(("FILE", "SIZE", "SHA-256"), rows)
     return None

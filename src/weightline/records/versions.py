@@ -113,6 +113,10 @@ class Version(Data, tag="version"):
     taken_in_at: float = 0.0
     """The latest place that it can have, if it came from another's claim and no publish has settled that."""
 
+    @property
+    def digest(self) -> str:
+        return (self.archived or Archived.of(self.manifest)).identity
+
     def has_bytes_of(self, manifest: Manifest) -> bool:
         return self.archived == Archived.of(manifest) if self.archived else self.manifest.same_bytes(manifest)
 

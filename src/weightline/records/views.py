@@ -200,6 +200,8 @@ class StartsBody(Body):
     """Whether the replicas may go to whichever sites will have them ready soonest."""
     regions: Annotated[tuple[Name, ...], Meta(max_length=1_000)] = ()
     """With `anywhere`: only these regions or sites."""
+    digest: Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)] | None = None
+    """The `digest` that the version must have. With any other, the call gets 409 and starts nothing."""
 
 
 class Estimate(View):
@@ -289,6 +291,8 @@ class VersionView(View):
     """Machines that rebuild it need not write it to their disks."""
     last_used_at: float | None = None
     """In this site. It is the present while a start has the version."""
+    digest: str | None = None
+    """A hash of its paths, sizes and SHA-256s, sent along with `files`. A start can state it."""
     unheard: tuple[str, ...] | UnsetType = UNSET
     """Sent only if a forced retirement has yet to reach these sites."""
     site: ItsSite = UNSET

@@ -36,6 +36,8 @@ class StartOptions(TypedDict, total=False):
     """It gives way to any start of a higher `priority`."""
     anywhere: bool
     regions: str | Sequence[str]
+    digest: str | None
+    """The one that the version must have, as `get_version` or `publish` once gave it."""
 
 
 class StartCalls(Caller):

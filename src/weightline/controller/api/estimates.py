@@ -2,7 +2,7 @@
 
 from weightline.controller.api.context import Api, check_could_exist
 from weightline.controller.api.routes import Lane, Routes
-from weightline.controller.api.specs import spec_of
+from weightline.controller.api.specs import check_digest, spec_of
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.policy.sites.splitting import shortage, split
 from weightline.records.starts import CopySource
@@ -19,6 +19,7 @@ async def estimate_starts(api: Api, body: StartsBody, viewer: Viewer = WHOLE_FLE
     """
     check_could_exist(body.version)
     spec = spec_of(body, viewer.team)
+    await check_digest(api, body)
     await api.catch_up()
     await api.core.await_fleet("")
     sites = await api.anywhere.offers.eligible(spec, body.regions)

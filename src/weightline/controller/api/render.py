@@ -189,6 +189,7 @@ class Renderer:
             delta_bytes=delta.bytes if delta else None,
             in_memory=version.terms.in_memory,
             last_used_at=self._last_use(version.name),
+            digest=version.digest if with_files else None,
         )
 
     def _last_use(self, version: str) -> float | None:

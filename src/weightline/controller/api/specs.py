@@ -1,9 +1,19 @@
 """Checks what a start or a deployment asks for."""
 
-from weightline.controller.api.context import check_could_exist
+from weightline.controller.api.context import Api, check_could_exist
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import StartSpec
 from weightline.records.views import DeploymentBody, StartsBody
+
+
+async def check_digest(api: Api, body: StartsBody) -> None:
+    """The caller remembers a name's bytes even if the origin and every catalog have been set back."""
+    if body.digest:
+        await api.catch_up()
+        await api.core.names.make_known([body.version])
+        if (digest := api.version(body.version).digest) != body.digest:
+            message = f"{body.version} has the digest {digest}, and not {body.digest}"
+            raise WeightlineError(Code.VERSION_CONFLICT, message, "other_digest")
 
 
 def spec_of(body: StartsBody | DeploymentBody, team: str = "") -> StartSpec:

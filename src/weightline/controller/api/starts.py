@@ -13,7 +13,7 @@ from weightline.controller.api.filters import with_notice
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
-from weightline.controller.api.specs import spec_of
+from weightline.controller.api.specs import check_digest, spec_of
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.policy.doubts import UNREPORTED
 from weightline.policy.scheduler.further_versions import notice_of_unused
@@ -65,6 +65,7 @@ async def create_starts(
     check_could_exist(body.version)
     its_key = body.key or key or own_key(secrets.token_hex(16), viewer.team)
     command = CreateStarts(its_key, spec_of(body, viewer.team), body.replicas)
+    await check_digest(api, body)
     if body.anywhere and (body.regions or await api.anywhere.is_site()):
         return await page_of(api, await api.anywhere.start(command, body.regions, key, backlog))
     outcome = await api.core.submit(command, key, backlog)
