@@ -581,6 +581,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [late_call_undoes_another_clients](bugs/late_call_undoes_another_clients.md) | A call that one process had given up could undo another's |
 | [late_member_is_listed_without_the_adapter](bugs/late_member_is_listed_without_the_adapter.md) | A group was listed with an adapter that a late member never got |
 | [late_namesake_gets_the_deleted_ones_adapter](bugs/late_namesake_gets_the_deleted_ones_adapter.md) | A deployment whose machine reported late loaded its deleted namesake's adapter |
+| [late_origin_brings_no_cordons](bugs/late_origin_brings_no_cordons.md) | A restore while the origin was away lost the cordons, and cut a deleted deployment's drain short |
 | [later_machines_empty_the_endpoints](bugs/later_machines_empty_the_endpoints.md) | In a new cluster, `endpoints` said 404 for a deployment on machines that enrolled after the backup |
 | [launch_on_copy_known_to_be_damaged](bugs/launch_on_copy_known_to_be_damaged.md) | A server was launched on a copy that was known to be damaged |
 | [lead_goes_to_a_paused_etcd](bugs/lead_goes_to_a_paused_etcd.md) | etcd's lead was offered to a paused member again and again |
@@ -828,6 +829,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [replaced_folder_stays_open](bugs/replaced_folder_stays_open.md) | A server could read a replaced credentials folder for good |
 | [replaced_store_stays_open](bugs/replaced_store_stays_open.md) | After the store was replaced, a server could change other pinned copies |
 | [replacement_forgets_settings](bugs/replacement_forgets_settings.md) | A new controller got the settings of `init` |
+| [replacement_machine_is_refused_unseen](bugs/replacement_machine_is_refused_unseen.md) | A new machine with a dead one's name was refused, and only its own log said so |
 | [reprieved_replica_is_given_no_adapter](bugs/reprieved_replica_is_given_no_adapter.md) | A replica whose stop was called off got no adapter for two minutes |
 | [republished_version_is_lost_by_a_restore](bugs/republished_version_is_lost_by_a_restore.md) | A restore lost versions that had been published again |
 | [rescue_waits_behind_a_plain_warm](bugs/rescue_waits_behind_a_plain_warm.md) | A rescue waited behind a plain `warm`, and missed a deadline |

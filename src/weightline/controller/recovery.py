@@ -273,7 +273,7 @@ class Recovery:
                 await self._adopt(foreign)
             await self._repeat(self._lost(facts))
             if not self._is_guest:
-                await self._end_wait_for_facts(generation)
+                await self._end_wait_for_facts(generation, facts)
             await self._repeat(_commands_to_keep(facts, catalog.state))
             if catalog.recovering:
                 await self._repeat(_commands_to_flag(facts, catalog.state))
@@ -298,8 +298,12 @@ class Recovery:
 
         return is_own
 
-    async def _end_wait_for_facts(self, generation: int) -> None:
-        if self._catalog.state.deleted_deployments.awaits_facts and self._catalog.generation == generation:
+    async def _end_wait_for_facts(self, generation: int, facts: Lasting) -> None:
+        state = self._catalog.state
+        if state.deleted_deployments.awaits_facts and self._catalog.generation == generation:
+            cordoned = sorted(facts.merged(self.facts).cordoned & state.machines.keys())
+            lost = [name for name in cordoned if not _is_cordoned(state.machines[name])]
+            await self._repeat(commands.SetDuty((name,), Duty.CORDONED) for name in lost)
             await self._submitter.submit(commands.RecallDeployments({}, {}, is_last=True))
 
     async def _take_guests_facts(self) -> Lasting:
@@ -308,7 +312,7 @@ class Recovery:
         self.remember(await self._lists.read_as_guest(self._catalog.cluster))
         await self._repeat(self._lost(facts := self.facts))
         if knows_its_fleet:
-            await self._end_wait_for_facts(generation)
+            await self._end_wait_for_facts(generation, facts)
         return facts
 
     async def note_guest_at_own_origin(self) -> None:

@@ -217,6 +217,8 @@ class Enrolment(Data, tag="enrolment"):
     """The generation in which it was last forgotten. That revokes any key that a restore had lost, too."""
     reprieves: dict[str, Reprieve] = {}
     """Kept with `lost`."""
+    refused_at: float = 0.0
+    """When another machine was last refused this name, to within a minute."""
 
     @property
     def is_awaited(self) -> bool:

@@ -493,7 +493,6 @@ def test_a_deleted_deployment_that_the_backup_lacks_keeps_its_drain_period():
     assert not fleet.servers()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the backup's own starts get its period")
 def test_a_deleted_deployment_keeps_a_drain_period_that_was_raised_since_the_backup():
     fleet = Restores()
     fleet.change(version="a:1", replicas=2, drain_s=5)

@@ -130,7 +130,14 @@ async def a_cordon_outlasts_a_restore_onto_empty_disks_while_the_origin_is_away(
     await asyncio.sleep(1)
     await a.restore(backup)
     await asyncio.sleep(30)
+    assert await _cause_of(_ask(a, 1, anywhere=False)) == "recovering_retirements"
+    world.fleet.heal()
+    while a.state.deleted_deployments.awaits_facts:
+        await asyncio.sleep(0.001)
     assert a.state.machines["m0"].duty is Duty.CORDONED
+    await a.confirm(commands.SetDuty(("m0",), Duty.ACTIVE))
+    await asyncio.sleep(30)
+    assert a.state.machines["m0"].duty is Duty.ACTIVE
 
 
 @story

@@ -13,6 +13,8 @@ from weightline.records.names import version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
 
+REFUSAL_NOTED_EVERY_S = 60.0
+
 
 def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
     name = command.machine
@@ -29,9 +31,11 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
         unheard = known.unheard or (known.credential is None and name not in cache.state.machines)
         cache.write(replace(known, released_key=known.released_key or command.credential, unheard=unheard))
     elif known.credential is None:
-        known = replace(known, unheard=known.unheard or command.was_lost)
+        known = replace(known, unheard=known.unheard or command.was_lost, refused_at=0.0)
         cache.write(replace(known, credential=command.credential, for_pods=command.for_pods))
     elif known.credential != command.credential:
+        if not command.was_lost and abs(cache.now - known.refused_at) > REFUSAL_NOTED_EVERY_S:
+            cache.write(replace(known, refused_at=cache.now))
         raise WeightlineError(
             Code.NAME_IN_USE,
             f"another machine is enrolled as {name}; `weightline forget {name}` frees the name",

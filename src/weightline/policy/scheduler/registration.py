@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.machines import enrol
 from weightline.records.commands import EnrolMachine, RegisterAgent
-from weightline.records.machines import Duty, Machine, MachineSpec
+from weightline.records.machines import Duty, Enrolment, Machine, MachineSpec
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import State
 
@@ -36,7 +36,10 @@ class Registrations:
         self._cache = cache
         self._refused: dict[str, _Refused] = {}
         self._contested: dict[str, Machine] = {}
+        self._wanted: dict[str, float] = {}
+        """When a machine with another key was last refused each name."""
         cache.listen(Machine, self._changed)
+        cache.listen(Enrolment, self._enrolment_changed)
 
     def register(self, command: RegisterAgent, heard: bool) -> None:
         """`heard`: the machine's present process is sending heartbeats."""
@@ -91,11 +94,16 @@ class Registrations:
                 if name in self._contested:
                     self._cache.write(replace(self._contested[name], rival="", has_twin=None))
 
-    def notices(self) -> list[str]:
+    def notices(self, now: float) -> list[str]:
         machines = list(self._contested.values())
         notices = [_clash(machine, machine.rival) for machine in machines[:NAMED_RIVALS]]
         if machines[NAMED_RIVALS:]:
             notices.append(f"the keys of {len(machines) - NAMED_RIVALS} more machines are in use twice")
+        if names := sorted(name for name, at in self._wanted.items() if now - at < RIVAL_LAPSES_S):
+            notices.append(
+                f"new machines are refused the names of enrolled ones ({', '.join(names[:NAMED_RIVALS])}); "
+                f"if the old one is gone for good, run `weightline forget {names[0]}`"
+            )
         return notices
 
     def _returning(self, command: RegisterAgent) -> Machine:
@@ -141,6 +149,12 @@ class Registrations:
             self._contested[new.name] = new
         elif old:
             self._contested.pop(old.name, None)
+
+    def _enrolment_changed(self, old: Enrolment | None, new: Enrolment | None) -> None:
+        if new and new.credential and new.refused_at:
+            self._wanted[new.name] = new.refused_at
+        elif old:
+            self._wanted.pop(old.name, None)
 
 
 def _is_other_host(known: MachineSpec, new: MachineSpec) -> bool:

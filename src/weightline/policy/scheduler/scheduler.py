@@ -290,7 +290,7 @@ class Scheduler:
 
     def notices(self, now: float) -> list[str]:
         """What an operator should know. A standby gives the same as the leader."""
-        of_machines = self._registrations.notices() + self.liveness.notices() + self._faulty.notices()
+        of_machines = self._registrations.notices(now) + self.liveness.notices() + self._faulty.notices()
         return self._cache.defects.notices() + of_machines + self.planner.notices(now)
 
     def _apply(self, command: Command) -> list[Start] | None:

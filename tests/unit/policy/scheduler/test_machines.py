@@ -322,3 +322,17 @@ def test_a_warm_that_fits_no_disk_is_refused_and_one_that_fits_too_few_is_notice
     assert not fleet.scheduler.notices(fleet.now)
     fleet.submit(commands.WarmVersion("a:1", 3, keep=True))
     assert "a:1" in fleet.scheduler.notices(fleet.now)[0]
+
+
+@pytest.mark.parametrize("is_forgotten", [True, False])
+def test_a_new_machine_that_is_refused_a_dead_ones_name_is_named_while_that_lasts(is_forgotten):
+    fleet = serving(2, 0)
+    fleet.silence("m0")
+    fleet.run(40)
+    assert fleet.submit(commands.EnrolMachine("m0", "new")).refusal.code is Code.NAME_IN_USE
+    fleet.fail_over()
+    assert any("forget m0" in notice for notice in fleet.scheduler.notices(fleet.now))
+    if is_forgotten:
+        fleet.submit(commands.ForgetMachines(("m0",)))
+        assert not fleet.submit(commands.EnrolMachine("m0", "new")).refusal
+    assert not fleet.scheduler.notices(fleet.now + 601 * (not is_forgotten))

@@ -20,6 +20,14 @@ def copy_wish(cache: SchedulerCache, starts: Starts, wish: Wish) -> None:
     if wish.revision <= known.copied or wish.revision[0] >= cache.generation:
         return
     if deletions.tombstone_of(cache, wish.name, wish.revision):
+        if (
+            known.restored
+            and not known.adopted
+            and known.id == wish.id
+            and known.limits.drain_s < wish.limits.drain_s
+        ):
+            # Its replicas are still to drain for as long as they were promised.
+            cache.write(replace(known, limits=replace(known.limits, drain_s=wish.limits.drain_s)))
         return
     known = replace(known, copied=wish.revision)
     if wish.revision >= known.basis:
