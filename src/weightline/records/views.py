@@ -336,6 +336,7 @@ class VersionBody(Body):
     purged: bool = False
     origin_broken: bool = False
     last_used_at: float | None = None
+    digest: str | None = None
     unheard: tuple[str, ...] = ()
     site: str | None = None
 

@@ -28,6 +28,7 @@ NAMING_NOTHING = {
     *("part_copies", "retired", "purged", "origin_broken", "last_used_at", "unheard", "site", "last"),
     *("used_within_s", "dry_run", "max_surge", "max_unavailable", "drain_s", "min_ready_s", "canary"),
     *("reload", "create", "alias", "attached", "filter", "window_s", "search", "show", "before"),
+    "digest",  # It is compared only with that of the version, which is checked.
     "focus",  # Like a search, it finds nothing of another team's.
 }
 UNLOGGED = {
