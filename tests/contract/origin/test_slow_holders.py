@@ -8,7 +8,7 @@ import pytest
 from tests.support.origin.audits import WEIGHTS, Fleet
 from weightline.controller.sessions import holders
 from weightline.origin.proof import Prover
-from weightline.protocol.messages import Answer, GivingUp, Vouched
+from weightline.protocol.messages import Answer
 from weightline.records.reasons import Code, WeightlineError
 
 LOOKS = 20
@@ -43,11 +43,9 @@ async def fleet(origin, tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize(("condition", "holder"), [("sound", "m1"), ("hung", None)])
-async def test_an_eviction_waits_for_as_long_as_the_holder_gets_further(fleet, condition, holder):
+async def test_a_search_waits_for_as_long_as_the_holder_gets_further(fleet, condition, holder):
     fleet.add("m1", "m:1", condition=condition)
-    sent = []
-    await asyncio.wait_for(fleet.holders.answer("m0", GivingUp(1, "m:1", None), sent.append), 30)
-    assert sent[-1] == Vouched(1, holder)
+    assert await asyncio.wait_for(fleet.holders.find(fleet.cache.version("m:1"), ["m0"], "m0"), 30) == holder
 
 
 async def test_a_drain_waits_for_it_only_once_the_origin_has_failed(fleet, monkeypatch):
