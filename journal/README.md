@@ -273,6 +273,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [cancelled_task_runs_on](bugs/cancelled_task_runs_on.md) | A task that was cancelled could run on for ever |
 | [catalog_leads](bugs/catalog_leads.md) | Four ways to hold up or mislead a controller |
 | [change_of_user_forgets_servers](bugs/change_of_user_forgets_servers.md) | An agent under another user forgot its servers |
+| [changes_has_no_detail_of_a_release](bugs/changes_has_no_detail_of_a_release.md) | `changes` had no detail for a new runtime, a new param or a rollback |
 | [changes_leave_out_writes](bugs/changes_leave_out_writes.md) | `changes` left out a repair, and hid from a team an attachment to its replica |
 | [chart_drops_a_controller_that_is_down](bugs/chart_drops_a_controller_that_is_down.md) | The chart dropped a controller that was down |
 | [checker_probes](bugs/checker_probes.md) | The fault suite's checker excused more than the promises do |
@@ -344,6 +345,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [dead_server_is_running_with_no_reason](bugs/dead_server_is_running_with_no_reason.md) | After a power cut, a dead server was shown as `running` with no reason |
 | [dead_trial_replica_counts_as_lasting](bugs/dead_trial_replica_counts_as_lasting.md) | A trial's replica that had ended unseen counted as having lasted |
 | [deaf_standby_loses_the_fleet](bugs/deaf_standby_loses_the_fleet.md) | A standby that could not hear some machines declared them dead |
+| [declare_dead_stops_a_group_with_no_drain](bugs/declare_dead_stops_a_group_with_no_drain.md) | `declare-dead` of a live member stopped its group with no drain |
 | [declared_dead_machine_is_awaited_again](bugs/declared_dead_machine_is_awaited_again.md) | A machine that was declared dead after a takeover is awaited again |
 | [deep_cache_ends_the_agent_again](bugs/deep_cache_ends_the_agent_again.md) | Sealing or inheriting a deep cache crashed the agent |
 | [deep_cache_folder_kills_the_agent](bugs/deep_cache_folder_kills_the_agent.md) | Deep folders in a cache crashed the agent |
@@ -516,6 +518,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [heirs_restore_takes_the_old_clusters_purge](bugs/heirs_restore_takes_the_old_clusters_purge.md) | An heir's restore took on what the old cluster did after its return |
 | [held_back_machine_robs_a_roll](bugs/held_back_machine_robs_a_roll.md) | The room that a roll freed went to another deployment |
 | [held_server_stays_frozen_on_a_damaged_copy](bugs/held_server_stays_frozen_on_a_damaged_copy.md) | A held or paused server outside a deployment stayed frozen once its copy was found damaged |
+| [hidden_clone_passes_for_a_reboot](bugs/hidden_clone_passes_for_a_reboot.md) | A clone that did not look virtual passed for a reboot |
 | [hidden_file_shows_once_replaced](bugs/hidden_file_shows_once_replaced.md) | A hidden file showed once it was replaced |
 | [hiding_breaks_renames_beside_it](bugs/hiding_breaks_renames_beside_it.md) | Hiding a folder broke renames beside it |
 | [higher_count_cuts_a_drain_after_a_healed_cut](bugs/higher_count_cuts_a_drain_after_a_healed_cut.md) | A higher count cut a drain short after a healed cut |
@@ -766,6 +769,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [purged_version_is_said_not_to_be_purged](bugs/purged_version_is_said_not_to_be_purged.md) | A repeated purge said that the version was not purged |
 | [put_leaves_the_canary](bugs/put_leaves_the_canary.md) | A `PUT` with `"canary": null` left the canary |
 | [queued_replica_is_stopped_unasked](bugs/queued_replica_is_stopped_unasked.md) | A queued replica was `stopped` with no request and no reason |
+| [queued_start_fails_while_its_process_lives](bugs/queued_start_fails_while_its_process_lives.md) | A queued start was `failed` while its prestarted process lived |
 | [queued_start_ignores_new_spec](bugs/queued_start_ignores_new_spec.md) | A queued start was placed on a machine that no longer suited it |
 | [queued_start_is_stopped_before_its_process](bugs/queued_start_is_stopped_before_its_process.md) | A queued start was `stopped` while its prestarted process lived |
 | [quick_releases_reach_nobody](bugs/quick_releases_reach_nobody.md) | Reloads that came faster than a drain reached no replica |
@@ -783,6 +787,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [recalled_detach_never_unloads](bugs/recalled_detach_never_unloads.md) | A detach that came to light after a restore unloaded nothing |
 | [referee_lets_any_damaged_server_be_stopped](bugs/referee_lets_any_damaged_server_be_stopped.md) | The simulation's referee let an agent stop any server on wrong bytes |
 | [refusal_hides_a_rolls_claim](bugs/refusal_hides_a_rolls_claim.md) | A refusal said that no GPU was free, while a roll kept one |
+| [refusal_names_an_allowed_param](bugs/refusal_names_an_allowed_param.md) | A refusal named an allowed param too |
 | [refused_adapter_stops_the_server](bugs/refused_adapter_stops_the_server.md) | An adapter that vLLM refused got the healthy server stopped |
 | [refused_forget_lands_late](bugs/refused_forget_lands_late.md) | A refused `forget` forgot the machine a moment later |
 | [refused_pod_goes_without_events](bugs/refused_pod_goes_without_events.md) | A refused Pod went without events |

@@ -297,6 +297,8 @@ class Start(Data, tag="start"):
     """A hash of the key of its request for `anywhere`. Its machine keeps that through any restore."""
     wanted_at: float | None = None
     """When its deployment first lacked it, if that was before it could be made."""
+    failure: Reason | None = None
+    """It failed while queued, and is `stopping` until its prestarted process has gone. It needs format 5."""
 
     @property
     def waits_from(self) -> float:

@@ -40,7 +40,14 @@ class CommitChecker:
         if replica is None or len(members) < replica.spec.machines:
             stopped = all(each.state is State.STOPPING and not each.stop_at for each in members.values())
             awaited = replica and replica.group.adopted and replica.state is State.PLACED
-            assert stopped or awaited, f"a part of {name} is left holding GPUs"
+            # Its other servers are lost, but have been left to drain as well.
+            drains = replica and all(
+                members[rank].stop_at
+                if rank in members
+                else f"{replica.server_id}-r{rank}" in self.state.machines[machine].reprieves
+                for rank, machine in enumerate(() if stopped or awaited else replica.machines)
+            )
+            assert stopped or awaited or drains, f"a part of {name} is left holding GPUs"
             assert awaited or not replica or replica.state is State.STOPPING, f"a part of {name} is offered"
         else:
             assert {each.state for each in members.values()} == {replica.state}, f"{name} is not of one state"

@@ -220,6 +220,17 @@ def test_the_log_shows_who_raised_a_priority(fleet):
     assert list(fleet.ours.client.changes(deployment="ours/urgent"))[-1].detail == "priority=9"
 
 
+def test_the_log_shows_a_new_runtime_the_names_of_params_and_where_a_rollback_went(fleet):
+    client = fleet.ours.client
+    client.scale("ours/moved", "ours/m:1", 1, gpus=0)
+    eventually(lambda: client.endpoints("ours/moved"))
+    client.update_deployment("ours/moved", runtime="other", params={"key": "secret"})
+    client.rollback("ours/moved")
+    details = [change.detail for change in client.changes(deployment="ours/moved")]
+    client.delete_deployment("ours/moved")
+    assert details[1:] == ["runtime=other params=key", "version=ours/m:1"]
+
+
 def test_a_write_is_logged_once_however_often_it_is_repeated_and_a_refusal_never(fleet):
     http, path = Http(fleet.lab, token=fleet.ours.token), "/v1/deployments/ours%2Flogged"
     body = {"version": "ours/m:1", "replicas": 0}

@@ -79,8 +79,10 @@ _DETAILS = (
     "role",
     "team",
     "force",
+    *("runtime", "machines", "same", "reload", "max_surge", "max_unavailable", "min_ready_s", "drain_s"),
+    *("with", "params", "labels"),
 )
-"""Other fields may be long, or hold secrets."""
+"""Other fields may be long, or hold secrets. So may a table's values, which are left out."""
 
 log = logging.getLogger(__name__)
 routes = Routes()
@@ -130,8 +132,8 @@ async def logged(
     action, kind = ACTIONS[route.handler.__name__]
     given = to_builtins(arguments.get("query", {})) | to_builtins(arguments.get("body", {})) | arguments
     named = next(filter(given.get, ("name", "id", "version")), None)
-    target = given.pop(named) if named else " ".join(given.get("machines", ())) or "cluster"
-    detail = " ".join(f"{field}={given[field]}" for field in _DETAILS if field in given)
+    target = given.pop(named) if named else " ".join(given.pop("machines", ())) or "cluster"
+    detail = " ".join(f"{field}={_shown(given[field])}" for field in _DETAILS if field in given)
     subject = _SUBJECTS.get(route.path.split("/")[2], "version" if named == "version" else "other")
     team = target if action == "team" else ""
     if named == "id":
@@ -159,6 +161,10 @@ async def logged(
                 log.warning("`changes` may lack this: %s", intent.change)
     finally:
         intent.is_over = True  # Tasks that the call began may outlive it.
+
+
+def _shown(value: object) -> object:
+    return ",".join(map(str, value)) if isinstance(value, dict | list | tuple) else value
 
 
 def _brief(text: str) -> str:

@@ -69,13 +69,16 @@ class Prestarts:
             process.trouble = event.reason
 
     def added_to(self, holdings: Iterable[Holding]) -> Iterator[Holding]:
-        """Until its process has gone, a placed start does not end, and no start is placed on its GPUs."""
+        """Until its process has gone, its start does not end, and no start is placed on its GPUs."""
         ending = {name: process for name, process in self._processes.items() if process.is_ending}
         for held in holdings:
             process = ending.pop(held.start_id, None)
             has_ended = process and held.phase in (Phase.EXITED, Phase.REJECTED)
             if process and has_ended and self._holds[held.start_id].start.state is not State.QUEUED:
                 yield replace(held, phase=Phase.STOPPING, reason=process.trouble or held.reason)
+            elif process and has_ended:
+                # It may yet move, whereas a member that is stopping would end its group.
+                yield replace(held, phase=Phase.WAITING, reason=process.trouble)
             else:
                 yield held
         for name, process in ending.items():

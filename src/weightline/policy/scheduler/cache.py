@@ -97,7 +97,9 @@ class SchedulerCache:
                 self._batch[Start, start.name] = start
 
     def end(self, start: Start, state: State, reason: Reason | None) -> Start:
-        if state is State.STOPPED:
+        if state is State.STOPPED and start.failure:
+            state, reason = State.FAILED, start.failure
+        elif state is State.STOPPED:
             reason = reason or start.preemption
         ended = replace(start, state=state, reason=reason, endpoint=None, stop_at=None, ended_at=self.now)
         if start.name in self.state.starts:

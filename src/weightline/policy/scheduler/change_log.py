@@ -7,7 +7,7 @@ from sortedcontainers import SortedList
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.catalog import Deletion
-from weightline.records.changes import MAX_CHANGES, LoggedChange
+from weightline.records.changes import MAX_CHANGES, MAX_TEXT, LoggedChange
 from weightline.records.teams import Principal
 
 
@@ -28,6 +28,10 @@ class ChangeLog:
         if len(cache.state.changes) >= MAX_CHANGES:
             _, oldest = min((-len(names), names[0]) for names in self._alike.values())
             cache.write(Deletion(LoggedChange, oldest))
+        if change.action in ("rollback", "promote") and (moved := cache.state.deployments.get(change.target)):
+            # Only the leader knows which release that was.
+            runtime = f" runtime={moved.spec.runtime}" * bool(moved.spec.runtime)
+            change = replace(change, detail=f"version={moved.spec.version}{runtime}"[:MAX_TEXT])
         number = max(self._latest + 1, int(cache.now * 1e6))
         cache.write(replace(change, name=f"{number:014x}", at=cache.now))
 

@@ -18,9 +18,10 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.cancelling import cancel
 from weightline.policy.scheduler.faulty import SERVER_FAULTS
 from weightline.policy.scheduler.health import Health
-from weightline.policy.scheduler.lifecycle import Lifecycle
+from weightline.policy.scheduler.lifecycle import DRAIN_S, Lifecycle
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.machines import is_unheard
+from weightline.policy.scheduler.starts import Starts
 from weightline.policy.telemetry import holding_of
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, Holding, Phase
@@ -38,12 +39,13 @@ class Groups:
     def __init__(
         self,
         cache: SchedulerCache,
+        starts: Starts,
         lifecycle: Lifecycle,
         liveness: Liveness,
         health: Health,
         dead_after_s: float,
     ) -> None:
-        self._cache, self._state = cache, cache.state
+        self._cache, self._state, self._starts = cache, cache.state, starts
         self._lifecycle, self._liveness, self._health = lifecycle, liveness, health
         self._dead_after_s = dead_after_s
         self._due: dict[str, None] = {}
@@ -136,6 +138,9 @@ class Groups:
     def _wind_up(self, name: str) -> None:
         cache = self._cache
         roster.give_up_unheard(cache, name)
+        replica = self._state.starts[name]
+        if self._may_serve(replica) and self._may_serve(self._starts.stop(replica, DRAIN_S)):
+            return
         self._stop_at_once(self._state.bookings(self._state.starts[name]))
         replica = roster.refresh(cache, name)
         left, fate = self._state.bookings(replica), roster.group_of(replica).fate or State.FAILED
@@ -149,6 +154,15 @@ class Groups:
             replica = self._state.starts[name]
         if fate is State.LOST:
             cache.end(replica, fate, replica.reason)
+
+    def _may_serve(self, replica: Start) -> bool:
+        """An operator has given up a machine that is heard. The group drains while its server there does."""
+        lost = [seat.machine or "" for seat in roster.group_of(replica).seats if seat.state is State.LOST]
+        return (
+            bool(lost and replica.running_at and self._state.bookings(replica))
+            and not any(map(self._liveness.is_silent, lost))
+            and roster.may_be_whole(self._state, replica.server_id, replica.machines)
+        )
 
     def _stop_at_once(self, members: Sequence[Start]) -> None:
         for member in members:

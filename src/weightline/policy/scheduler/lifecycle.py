@@ -241,7 +241,7 @@ class Lifecycle:
                 self.run(start, holding)
         elif holding.phase in (Phase.EXITED, Phase.REJECTED):
             if start.name in machine.unwitnessed and _was_not_found(holding):
-                message = f"the virtual machine {machine.name} came back without it, and may be a clone"
+                message = f"machine {machine.name} came back without it, from a reboot or as a clone"
                 cache.end(start, State.LOST, Reason(Code.MACHINE_RESTARTED, message, REBOOT_UNPROVEN))
                 return
             if start.state is State.STOPPING or _is_released(holding, start):

@@ -183,9 +183,9 @@ def _is_same_hardware_rebooted(known: MachineSpec, new: MachineSpec) -> bool:
 
 
 def _may_run_on(known: MachineSpec, new: MachineSpec) -> bool:
-    """Whether the earlier boot may. An exact clone of a virtual machine says just what its reboot would."""
+    """Whether the earlier boot may. An exact clone says just what a reboot would, and may look physical."""
     old, now = known.hardware, new.hardware
-    return bool(old and now and old.boot != now.boot and not (old.physical and now.physical))
+    return not (old and now and old.boot == now.boot)
 
 
 def _clash(machine: Machine, address: str) -> str:

@@ -103,7 +103,9 @@ class Returns:
         return {h.start_id: h for h in report.holdings if h.start_id in lost and h.phase is not Phase.EXITED}
 
     def _length_s(self, held: Holding, reprieve: Reprieve) -> float:
-        if held.member and not self._may_be_whole(held.member):
+        if held.member and not roster.may_be_whole(
+            self._cache.state, held.member.group, held.member.machines
+        ):
             return 0.0
         deleted = self._cache.state.deleted_deployments.tombstones.get(held.deployment or "")
         period = deployment.limits if (deployment := self._deployment_of(held)) else deleted
@@ -113,11 +115,6 @@ class Returns:
     def _deployment_of(self, held: Holding) -> Deployment | None:
         name, id = held.deployment or "", held.deployment_id
         return None if id and was_deleted(self._cache, name, id) else self._cache.state.deployments.get(name)
-
-    def _may_be_whole(self, member: Member) -> bool:
-        """Part of a group serves nobody, so it has nothing to drain."""
-        servers = _servers_of(member).items()
-        return all(name in self._machines and id in self._machines[name].reprieves for name, id in servers)
 
     def _adoptable(self, machine: str, held: Holding) -> dict[str, Holding]:
         """All servers of its replica, by machine and in order of rank. It is adopted whole or not at all."""

@@ -6,9 +6,10 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.wait_record import MAX_DELAYS
+from weightline.policy.state import CatalogState
 from weightline.records.deadlines import DRAIN_DEADLINE
 from weightline.records.reasons import ENDED_BEFORE_RESTORE, Code, Reason
-from weightline.records.starts import ENDED_STATES, CopySource, Group, Seat, Start, State
+from weightline.records.starts import ENDED_STATES, CopySource, Group, Seat, Start, State, member_id
 
 _NEAREST_FIRST = [None, *CopySource]
 
@@ -71,6 +72,17 @@ def give_up_unheard(cache: SchedulerCache, name: str) -> None:
 def give_up(cache: SchedulerCache, member: Start) -> None:
     message = f"the catalog was restored, and its server was not found on {member.machine}"
     cache.end(member, State.LOST, Reason(Code.MACHINE_RESTARTED, message, ENDED_BEFORE_RESTORE))
+
+
+def may_be_whole(state: CatalogState, server_id: str, machines: Sequence[str]) -> bool:
+    """Whether no server of a group has been told to stop. Part of one serves nobody, so has no drain."""
+
+    def is_left_running(name: str, server: str) -> bool:
+        live = (each for each in state.starts_on.get(name, {}).values() if each.server_id == server)
+        is_reprieved = name in state.machines and server in state.machines[name].reprieves
+        return is_reprieved or any(each.state is State.RUNNING or each.stop_at for each in live)
+
+    return all(is_left_running(name, member_id(server_id, rank)) for rank, name in enumerate(machines))
 
 
 def group_of(replica: Start) -> Group:

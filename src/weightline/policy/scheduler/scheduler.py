@@ -121,7 +121,9 @@ class Scheduler:
         self._deadlines = Deadlines(cache, self._starts, self._drains)
         self._preemptions = Preemptions(cache, self.planner, self._starts, self._drains, self.liveness)
         self._health = Health(cache, self.liveness)
-        self._groups = Groups(cache, self._lifecycle, self.liveness, self._health, settings.dead_after_s)
+        self._groups = Groups(
+            cache, self._starts, self._lifecycle, self.liveness, self._health, settings.dead_after_s
+        )
         self._reloads = Reloads(cache, self._starts, self._health)
         self._lifecycle.on_reload_news = self._reloads.review
         self._attachments = Attachments(cache)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from weightline.policy import progress
 from weightline.policy.scheduler import versions
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.cancelling import cancel
 from weightline.policy.scheduler.custody import Custodies
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.preemption import longest_drain_s
@@ -71,6 +72,7 @@ class Waiting:
             wait.advanced_s = self._cache.working_s
 
     def rejected(self, start: Start, machine: str, reason: Reason) -> None:
+        """An agent says so only once any prestarted process has gone, so the start can end at once."""
         wait = self._queued[start.name]
         origin_changed = reason.code is Code.ORIGIN_CHANGED
         if origin_changed:
@@ -183,7 +185,7 @@ class Waiting:
     def _look_at(self, name: str) -> None:
         live = self._cache.state.starts
         self.move_if_stranded(live[name])
-        if name in live:
+        if name in self._queued:
             self._check_progress(live[name], self._queued[name])
 
     def _check_progress(self, start: Start, wait: _Wait) -> None:
@@ -231,7 +233,7 @@ class Waiting:
             note_delay(cache, start, reason, cache.now - stalled_s)
         start = cache.state.starts[start.name]
         if 0 <= stalled_s - self._stall_timeout_s >= max(wait.drain_s, longest_drain_s(cache.state, start)):
-            cache.end(start, State.FAILED, reason)
+            cancel(cache, start, reason)
         elif (
             not (known_cause or start.claimed)
             and cache.working_s - max(wait.advanced_s, wait.attempted_s) >= MOVE_STALLED_AFTER_S

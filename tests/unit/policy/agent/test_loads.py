@@ -210,6 +210,16 @@ def test_a_prestarted_process_is_reported_on_its_gpus_until_it_has_gone(is_place
     assert scene.phase(start) is (Phase.EXITED if is_placed else None)
 
 
+def test_a_queued_start_is_rejected_only_once_its_prestarted_process_has_gone():
+    scene = Scene()
+    start = scene.queue(OLD, (0,), runtime="prestart")
+    scene.agent.state.holdings.reject({OLD.version: Reason(Code.DISK_ERROR, "the disk has failed")}, {})
+    scene.change(start)
+    assert start in scene.agent.prestarted and scene.phase(start) is Phase.WAITING
+    scene.settle()
+    assert not scene.agent.prestarted and scene.phase(start) is Phase.REJECTED
+
+
 def test_a_prestarted_process_that_dies_fails_its_start_only_if_it_does_so_again_once_placed():
     scene = Scene()
     scene.agent.end_prestart(start := scene.queue(OLD, (0,), runtime="prestart"))

@@ -172,7 +172,9 @@ def test_a_running_group_is_doubted_while_a_member_is_silent_and_lost_with_its_m
     fleet.run(0.5)
     assert fleet.latest(replica).reason is None
     fleet.submit(commands.DeclareDead((members[1].machine,)))
-    fleet.run(0.5)
+    fleet.run(4.5)
+    assert (fleet.latest(replica).state, len(fleet.catalog.bookings(replica))) == (State.STOPPING, 2)
+    fleet.run(1.5)
     assert fleet.latest(replica).state is State.LOST and not fleet.catalog.starts
 
 

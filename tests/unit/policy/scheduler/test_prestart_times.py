@@ -1,15 +1,15 @@
 """Estimates and placement count the longer of a fetch and a prestart."""
 
-from itertools import pairwise
-
 import pytest
 from msgspec.structs import replace
 
+from tests.support.policy.deployments import run_until
 from tests.support.policy.planning import Bench
 from tests.support.policy.scheduling import Fleet, manifest
 from weightline.policy.sites.splitting import split
 from weightline.records import commands
 from weightline.records.loads import Ability, Prestart
+from weightline.records.reasons import Code
 from weightline.records.reports import Holding
 from weightline.records.starts import Start, StartSpec, State
 
@@ -52,14 +52,19 @@ def test_a_start_gives_up_its_process_only_for_a_copy_that_repays_another_start_
     assert bool(bench.step(1)) == moves
 
 
+def stuck_fleet(machines: int = 2, **settings: float) -> PrestartingFleet:
+    fleet = PrestartingFleet(0, **settings)
+    fleet.upgrade_agents()
+    for index in range(machines):
+        fleet.join(f"m{index}")
+    fleet.publish("a:1")
+    fleet.stuck = set(fleet.catalog.machines)
+    return fleet
+
+
 @pytest.mark.parametrize("machines", [1, 2])
 def test_a_queued_start_is_not_stopped_while_its_machine_reports_a_process(machines):
-    fleet = PrestartingFleet(0)
-    fleet.upgrade_agents()
-    for name in "m0", "m1":
-        fleet.join(name)
-    fleet.publish("a:1")
-    fleet.stuck = {"m0", "m1"}
+    fleet = stuck_fleet()
     (start,) = fleet.submit(commands.CreateStarts("key", StartSpec("a:1", machines=machines), 1)).starts
     fleet.run(2)
     fleet.submit(commands.StopStarts((start.name,)))
@@ -68,12 +73,32 @@ def test_a_queued_start_is_not_stopped_while_its_machine_reports_a_process(machi
     assert fleet.latest(start).state is State.STOPPED
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a queued start fails without its agent's word")
-def test_a_queued_start_does_not_fail_while_its_machine_reports_a_process():
-    fleet = PrestartingFleet(1, stall_timeout_s=5)
-    fleet.publish("a:1")
-    fleet.stuck = {"m0"}
-    (start,) = fleet.start("a:1")
-    states = []
-    fleet.run(10, lambda: states.append(fleet.latest(start).state))
-    assert (State.QUEUED, State.FAILED) not in pairwise(states)
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_queued_start_does_not_fail_while_its_machine_reports_a_process(machines):
+    fleet = stuck_fleet(stall_timeout_s=5)
+    (start,) = fleet.submit(commands.CreateStarts("key", StartSpec("a:1", machines=machines), 1)).starts
+    run_until(fleet, lambda: fleet.latest(start).state is not State.QUEUED, 10)
+    fleet.fail_over()
+    fleet.silent |= {"m0", "m1"}  # They are heard, but have yet to end their processes.
+    fleet.run(5)
+    assert (fleet.latest(start).state, fleet.latest(start).reason.code) == (State.STOPPING, Code.STALLED)
+    fleet.silent.clear()
+    fleet.run(1)
+    assert (fleet.latest(start).state, fleet.latest(start).reason.code) == (State.FAILED, Code.STALLED)
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_replica_that_is_given_up_on_a_silent_machine_ends_only_once_that_is_back(machines):
+    fleet = stuck_fleet(machines)
+    fleet.scale(StartSpec("a:1", machines=machines), 1)
+    (start,) = fleet.catalog.starts_of_deployment["chat"].values()
+    fleet.run(1)
+    fleet.silence("m0")
+    run_until(fleet, lambda: fleet.latest(start).state is not State.QUEUED, 30)
+    fleet.run(5)
+    assert fleet.latest(start).state is State.STOPPING
+    fleet.restore("m0")
+    fleet.stuck.clear()
+    run_until(fleet, fleet.running, 40)
+    assert (fleet.latest(start).state, fleet.latest(start).reason.code) == (State.FAILED, Code.MACHINE_SILENT)
+    assert not fleet.catalog.deployments["chat"].failures

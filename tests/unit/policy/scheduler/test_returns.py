@@ -128,11 +128,25 @@ def test_an_operators_stop_is_not_undone(how):
     assert not adopted(fleet) and len(fleet.running()) == 1
 
 
-@pytest.mark.parametrize("is_heard", [False, True])
-def test_a_member_whose_peers_were_stopped_gets_no_drain(is_heard):
+@pytest.mark.parametrize("rank", [0, 1])
+@pytest.mark.parametrize("is_another_silent", [False, True])
+def test_a_group_drains_whole_if_a_member_that_is_heard_is_declared_dead(rank, is_another_silent):
+    fleet, (lost,) = cut_off(size=3, replicas=1)
+    heal(fleet)
+    (group,) = fleet.catalog.starts_of_deployment["chat"].values()
+    fleet.silence(*lost.machines[2 : 2 + is_another_silent])
+    fleet.submit(commands.DeclareDead((lost.machines[rank],)))
+    assert not fleet.latest(group).is_serving
+    fleet.run(9.5)
+    assert reprieved(fleet) == 1 and [bool(s.stop_at) for s in fleet.catalog.bookings(group)] == [True] * 2
+    fleet.run(2.5)
+    assert not reprieved(fleet) and fleet.latest(group).state is State.LOST
+
+
+def test_a_member_whose_peers_were_stopped_gets_no_drain():
     fleet, (group,) = cut_off(size=2, replicas=1)
     heal(fleet)
-    fleet.silence(*group.machines[: not is_heard])
+    fleet.silence(group.machines[0])
     fleet.submit(commands.DeclareDead(group.machines[:1]))
     heal(fleet)
     fleet.run(0.5)

@@ -1,3 +1,5 @@
+from msgspec.structs import replace
+
 from tests.support.policy.scheduling import Fleet, holding, manifest
 from weightline.records import commands
 from weightline.records.reasons import Code, Reason
@@ -152,3 +154,13 @@ def test_a_full_queue_refuses_whole_requests_until_it_drains(monkeypatch):
     assert (tuple(fleet.catalog.starts.values()), fleet.ended) == (waiting, {})
     fleet.run(1)
     assert [start.state for start in fleet.start("a:1", 3)] == 3 * [State.QUEUED]
+
+
+def test_a_refusal_names_only_the_params_that_are_not_allowed():
+    fleet = Fleet(0)
+    fleet.spec = replace(fleet.spec, runtimes={"checksum": ("seconds",)})
+    fleet.join("m0")
+    fleet.publish("a:1")
+    spec = StartSpec("a:1", params={"seconds": "5", "threads": "2"})
+    (start,) = fleet.submit(commands.CreateStarts("key", spec, 1)).starts
+    assert "set 'threads';" in start.reason.message

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from functools import reduce
+from itertools import filterfalse
 from typing import NamedTuple
 
 from weightline.policy.planner.index.entities import MachineEntry, VersionState, room_for
@@ -67,9 +68,10 @@ class Need(NamedTuple):
     def runtime(self) -> str:
         return f"runtime {self.spec.runtime!r}" if self.spec.runtime else "default runtime"
 
-    @property
-    def params(self) -> str:
-        return " with ".join(map(repr, self.spec.params))
+    def refused_params(self, is_allowed: Callable[[str], object]) -> str:
+        """It names all if each is allowed somewhere, but no machine allows them together."""
+        refused = filterfalse(is_allowed, self.spec.params)
+        return " or ".join(map(repr, refused)) or " with ".join(map(repr, self.spec.params))
 
 
 class Rule(NamedTuple):
@@ -86,6 +88,20 @@ def _suited_machine(fleet: Fleet, need: Need) -> str:
     if fleet.labelled(need.spec) == fleet.suited(need.spec):
         return need.machine
     return f"{need.machine} with {'the' if need.spec.runtime else 'a'} {need.runtime}"
+
+
+def _params_refusal(fleet: Fleet, need: Need) -> str:
+    labelled = fleet.labelled(need.spec)
+    params = need.refused_params(lambda name: labelled & fleet.having("param", need.spec.runtime, name))
+    return (
+        f"the {need.runtime} does not let a start set {params}; "
+        "only those under `params` in the runtimes file can be set"
+    )
+
+
+def _params_objection(host: MachineEntry, need: Need) -> str:
+    allowed = host.spec.runtimes.get(need.spec.runtime or host.spec.default_runtime or "", ())
+    return f"does not let a start set {need.refused_params(allowed.__contains__)}"
 
 
 def _free_gpus(count: int) -> str:
@@ -180,11 +196,8 @@ LASTING = (
     Rule(
         Code.UNKNOWN_PARAM,
         lambda fleet, need: fleet.with_params(need.spec),
-        lambda fleet, need: (
-            f"the {need.runtime} does not let a start set {need.params}; "
-            "only those under `params` in the runtimes file can be set"
-        ),
-        lambda host, need: f"does not let a start set {need.params}",
+        _params_refusal,
+        _params_objection,
     ),
     Rule(
         Code.UNKNOWN_PARAM,

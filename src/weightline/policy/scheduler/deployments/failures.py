@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from weightline.policy.scheduler import roster
+from weightline.policy.scheduler.cancelling import cancel
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.census import PROVEN_AFTER_S, Census
 from weightline.policy.scheduler.deployments.context import Context
@@ -102,10 +103,11 @@ class Failures:
             reason = Reason(Code.MACHINE_SILENT, message)
         else:
             reason = (culprit := members[0]).reason or Reason(Code.NO_CAPACITY, "no machine has room for it")
-        self._cache.end(culprit, State.FAILED, reason)
+        cancel(self._cache, culprit, reason)
         if replica.group:
             for member in self._cache.state.bookings(replica):
-                self._cache.end(member, State.STOPPED, None)
+                if member.state is State.QUEUED:
+                    cancel(self._cache, member)
             roster.refresh(self._cache, replica.name)
 
     def record(self, deployment: Deployment, start: Start) -> Deployment:
