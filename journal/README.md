@@ -582,6 +582,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [last_delta_is_evicted_after_a_known_loss](bugs/last_delta_is_evicted_after_a_known_loss.md) | The delta that was all that was left of a version was evicted |
 | [last_sound_copy_goes_unread](bugs/last_sound_copy_goes_unread.md) | The last sound copy went on the word of one rotten custodian |
 | [late_call_undoes_another_clients](bugs/late_call_undoes_another_clients.md) | A call that one process had given up could undo another's |
+| [late_machine_lets_a_team_pass_its_quota](bugs/late_machine_lets_a_team_pass_its_quota.md) | After a restore, a late machine let a team pass its quota |
 | [late_member_is_listed_without_the_adapter](bugs/late_member_is_listed_without_the_adapter.md) | A group was listed with an adapter that a late member never got |
 | [late_namesake_gets_the_deleted_ones_adapter](bugs/late_namesake_gets_the_deleted_ones_adapter.md) | A deployment whose machine reported late loaded its deleted namesake's adapter |
 | [late_origin_brings_no_cordons](bugs/late_origin_brings_no_cordons.md) | A restore while the origin was away lost the cordons, and cut a deleted deployment's drain short |
@@ -737,6 +738,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [plain_start_inherits_a_rolled_back_cache](bugs/plain_start_inherits_a_rolled_back_cache.md) | A plain start inherited the cache of a release that a deployment had rolled back |
 | [plain_warm_still_drops_a_larger_keep](bugs/plain_warm_still_drops_a_larger_keep.md) | A plain `warm` during a recovery still dropped a larger `keep` |
 | [pod_shows_one_team_anothers_version](bugs/pod_shows_one_team_anothers_version.md) | A Pod's start showed one team another's version |
+| [pods_gpus_are_miscounted](bugs/pods_gpus_are_miscounted.md) | A Pod's renamed GPUs counted against no quota, and a shared claim many times |
 | [power_cut_is_blamed_on_an_earlier_run](bugs/power_cut_is_blamed_on_an_earlier_run.md) | A power cut was reported as an earlier run's crash |
 | [preempted_pin_loses_its_files](bugs/preempted_pin_loses_its_files.md) | A preempted `pin` start lost its GPU and its files under its server |
 | [preempted_replica_is_not_replaced_while_it_drains](bugs/preempted_replica_is_not_replaced_while_it_drains.md) | A preempted replica was not replaced while it drained |
@@ -785,6 +787,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [reboot_takes_a_release_whose_base_was_evicted](bugs/reboot_takes_a_release_whose_base_was_evicted.md) | A reboot took a version in memory whose base was evicted |
 | [reboot_with_a_new_address_is_refused](bugs/reboot_with_a_new_address_is_refused.md) | A machine that rebooted with a new address, store or order of cards was refused |
 | [recalled_detach_never_unloads](bugs/recalled_detach_never_unloads.md) | A detach that came to light after a restore unloaded nothing |
+| [record_that_cannot_be_loaded_stops_every_leader](bugs/record_that_cannot_be_loaded_stops_every_leader.md) | A record on which the load failed stopped every scheduler |
 | [referee_lets_any_damaged_server_be_stopped](bugs/referee_lets_any_damaged_server_be_stopped.md) | The simulation's referee let an agent stop any server on wrong bytes |
 | [refusal_hides_a_rolls_claim](bugs/refusal_hides_a_rolls_claim.md) | A refusal said that no GPU was free, while a roll kept one |
 | [refusal_names_an_allowed_param](bugs/refusal_names_an_allowed_param.md) | A refusal named an allowed param too |

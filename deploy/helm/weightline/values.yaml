@@ -9,6 +9,8 @@ authority: weightline-ca
 
 # The versions that each namespace may mount, such as {serving: ["llama-3:*"]}. A * stands for any text.
 allowedVersions: {}
+# If your device plugin renames GPUs, list those resources so that quotas count them, such as [nvidia.com/a100].
+gpuResources: []
 
 controller:
   # How many controllers the chart runs: as many as `weightline init` was given. Five is right for production.

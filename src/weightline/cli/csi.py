@@ -9,7 +9,13 @@ from weightline.common import config, logs
 from weightline.records.reasons import Code, WeightlineError
 
 
-def csi(*, node: str, agent: Path, kubelet_dir: Path = Path("/var/lib/kubelet")) -> None:
+def csi(
+    *,
+    node: str,
+    agent: Path,
+    kubelet_dir: Path = Path("/var/lib/kubelet"),
+    gpu_resource: list[str] | None = None,
+) -> None:
     """Run the CSI driver, which mounts pinned copies for Pods.
 
     Parameters
@@ -20,9 +26,13 @@ def csi(*, node: str, agent: Path, kubelet_dir: Path = Path("/var/lib/kubelet"))
         The socket of this node's agent.
     kubelet_dir
         The kubelet's root folder.
+    gpu_resource
+        A further resource that quotas count as a GPU, such as nvidia.com/a100. Repeats.
     """
     from weightline.kubernetes.csi.process import run
+    from weightline.kubernetes.pods import RENAMED_GPUS
 
+    RENAMED_GPUS.update(gpu_resource or ())
     run(node, agent, kubelet_dir.absolute())
 
 

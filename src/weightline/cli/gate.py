@@ -14,6 +14,7 @@ def gate(
     token_file: Path,
     ca_file: Path | None = None,
     lease_namespace: str | None = None,
+    gpu_resource: list[str] | None = None,
 ) -> None:
     """Run a replica of the controller that steers gated Pods to copies and enrols nodes.
 
@@ -23,9 +24,12 @@ def gate(
         token_file: A file with the gate token.
         ca_file: The cluster's ca.pem.
         lease_namespace: Where the replicas keep their Lease. Default: this Pod's own namespace.
+        gpu_resource: A further resource that quotas count as a GPU, such as nvidia.com/a100. Repeats.
     """
     from weightline.kubernetes.gate.process import GateController
+    from weightline.kubernetes.pods import RENAMED_GPUS
 
+    RENAMED_GPUS.update(gpu_resource or ())
     urls = [
         url if "://" in url else Endpoint.parse("--controller", url, CONTROLLER_PORT).url
         for url in controller

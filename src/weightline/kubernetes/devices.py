@@ -18,26 +18,24 @@ _CLAIM_KINDS = tuple(
 """Releases of Kubernetes before 1.34 serve only some of them."""
 
 
-async def count_claimed_gpus(client: AsyncClient, pod: Pod) -> int:
-    """For a Pod that is bound, and whose claims are therefore allocated. It raises the client's errors."""
+async def count_claimed_gpus(client: AsyncClient, pod: Pod) -> dict[str, int]:
+    """By each claim's UID, for a bound Pod, whose claims are allocated. It raises the client's errors."""
     made = pod.status.resourceClaimStatuses if pod.status else None
     names = {each.resourceClaimName for each in (*(pod.spec.resourceClaims or ()), *(made or ()))}
-    gpus = 0
-    for name in filter(None, names):
-        devices = await _devices_of(client, name, owner_of(pod).namespace)
-        gpus += sum(
-            each["driver"].startswith(GPU_DRIVERS) and not each.get("adminAccess") for each in devices
-        )
+    gpus: dict[str, int] = {}
+    for name in sorted(filter(None, names)):
+        claim = await _read_claim(client, name, owner_of(pod).namespace)
+        devices = claim.get("status", {}).get("allocation", {}).get("devices", {}).get("results", ())
+        if count := sum(e["driver"].startswith(GPU_DRIVERS) and not e.get("adminAccess") for e in devices):
+            gpus[claim["metadata"]["uid"]] = count
     return gpus
 
 
-async def _devices_of(client: AsyncClient, claim: str, namespace: str) -> list[dict[str, Any]]:
+async def _read_claim(client: AsyncClient, claim: str, namespace: str) -> dict[str, Any]:
     for kind in _CLAIM_KINDS:
         try:
-            found = await client.get(kind, claim, namespace=namespace)
+            return dict(await client.get(kind, claim, namespace=namespace))
         except ApiError as error:
             if error.status.code != 404:
                 raise
-        else:
-            return list(found.get("status", {}).get("allocation", {}).get("devices", {}).get("results", ()))
-    return []
+    return {}

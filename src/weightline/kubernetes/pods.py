@@ -1,7 +1,7 @@
 """What a Pod asks of Weightline, read from its manifest."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from lightkube.models.core_v1 import CSIVolumeSource
 from lightkube.utils.quantity import parse_quantity
@@ -27,7 +27,9 @@ NOT_READY_TAINT = "weightline/not-ready"
 """A node pool can give it to new Nodes. The gate controller removes it once they can mount."""
 CORDONED_TAINT = "weightline/cordoned"
 """The gate controller keeps it on the Nodes whose machines are cordoned or draining."""
-_GPUS = re.compile(r".*/gpu|gpu\.intel\.com/(i915|xe)")
+RENAMED_GPUS: set[str] = set()
+"""Further resources that quotas count as GPUs. A process sets them as it starts."""
+_is_gpu = re.compile(r".*/gpu|gpu\.intel\.com/(i915|xe)").fullmatch
 _GPU_SHARES = re.compile(r".*/(gpu\.shared|mig-.*|[a-z]px_nps[0-9]+)")
 """Time slices, MIG devices and AMD's partitions."""
 
@@ -118,7 +120,7 @@ def spec_of(pod: Pod) -> StartSpec | None:
     return spec
 
 
-def gpus_of(pod: Pod, kind: re.Pattern[str] = _GPUS) -> int:
+def gpus_of(pod: Pod, kind: Callable[[str], object] = _is_gpu) -> int:
     """A Pod's GPUs as the Kubernetes scheduler counts them.
 
     Init containers run one at a time, but sidecars stay.
@@ -132,17 +134,22 @@ def gpus_of(pod: Pod, kind: re.Pattern[str] = _GPUS) -> int:
 
 
 def gpu_shares_of(pod: Pod) -> int:
-    return gpus_of(pod, _GPU_SHARES)
+    return gpus_of(pod, _is_share)
 
 
-def count_gpus(resources: Mapping[str, str] | None, kind: re.Pattern[str] = _GPUS) -> int:
+def count_gpus(resources: Mapping[str, str] | None, kind: Callable[[str], object] = _is_gpu) -> int:
     """Counts the GPUs of every vendor: `nvidia.com/gpu`, `amd.com/gpu` and the like."""
-    amounts = (amount for name, amount in (resources or {}).items() if kind.fullmatch(name))
+    amounts = (amount for name, amount in (resources or {}).items() if kind(name))
     return min(MAX_GPUS, sum(map(_count, amounts)))
 
 
 def count_gpu_shares(resources: Mapping[str, str] | None) -> int:
-    return count_gpus(resources, _GPU_SHARES)
+    return count_gpus(resources, _is_share)
+
+
+def _is_share(resource: str) -> bool:
+    """Renamed GPUs may be of several kinds, so steering cannot add them up as it does whole ones."""
+    return bool(_GPU_SHARES.fullmatch(resource)) or (resource in RENAMED_GPUS and not _is_gpu(resource))
 
 
 def _count(amount: str) -> int:
@@ -156,5 +163,5 @@ def _count(amount: str) -> int:
         return MAX_GPUS
 
 
-def _gpus_for(container: Container, kind: re.Pattern[str]) -> int:
+def _gpus_for(container: Container, kind: Callable[[str], object]) -> int:
     return count_gpus(container.resources.limits if container.resources else None, kind)

@@ -38,6 +38,8 @@ class Quotas:
         self._teams, self._deployments, self._replicas = teams, deployments, replicas
         self.held: dict[Account, int] = {}
         """The GPUs of the live starts that have a team or a deployment."""
+        self._claims: dict[tuple[str, str, int], int] = {}
+        """How many of a team's Pods have each DRA claim of so many GPUs."""
         self._charges: dict[str, int] = {}
         self._charged: Counter[str] = Counter()
         """What deployments count for, by deployment and by team, but for those that are `_stale`."""
@@ -63,6 +65,7 @@ class Quotas:
     def teams_changed(self, starts: Mapping[str, Start]) -> None:
         """A new team takes over what has its prefix."""
         self.held, self._charges, self._charged, self._stale = {}, {}, Counter(), {}
+        self._claims.clear()
         for start in starts.values():
             self.start_changed(None, start)
         for name in self._deployments:
@@ -71,7 +74,13 @@ class Quotas:
     def _count(self, start: Start, team: str, sign: int) -> None:
         if (team or start.deployment) and not start.group:
             account = Account(team, start.deployment or "", start.spec.preemptible)
-            if gpus := self.held.pop(account, 0) + sign * start.spec.charged_gpus:
+            charge = sign * (start.spec.charged_gpus - sum(start.spec.claims.values()))
+            for claim, count in start.spec.claims.items():
+                pods = self._claims.pop((team, claim, count), 0)
+                charge += count * (bool(pods + sign) - bool(pods))
+                if pods + sign:
+                    self._claims[team, claim, count] = pods + sign
+            if gpus := self.held.pop(account, 0) + charge:
                 self.held[account] = gpus
 
     def _settle(self) -> None:
@@ -87,6 +96,10 @@ class Quotas:
         """The GPUs that count against its quota."""
         self._settle()
         return self.held.get(Account(team), 0) + self._charged[team]
+
+    def shared_gpus(self, team: str, spec: StartSpec) -> int:
+        """Those of a Pod's claims for which the team is charged already."""
+        return sum(count for claim, count in spec.claims.items() if (team, claim, count) in self._claims)
 
     def preemptible(self) -> Counter[str]:
         """By team, the GPUs that do not."""

@@ -173,7 +173,8 @@ class CatalogState:
 
     def _uncounted_gpus(self) -> int:
         """A machine that was not alive in the backup may be gone for good, so it is awaited only at first."""
-        return self._uncounted.gpus(with_unheard=bool(self.deleted_deployments.unknown_since))
+        restore = self.deleted_deployments
+        return self._uncounted.gpus(with_unheard=bool(restore.unknown_since) or restore.awaits_unheard)
 
     @property
     def pod_access(self) -> PodAccess:

@@ -318,6 +318,8 @@ class DeletedDeployments(Data, tag="deleted_deployments"):
     """The catalog has lost writes at some time."""
     unknown_since: float = 0.0
     """When the catalog was restored, until the leader has heard which deployments run today."""
+    awaits_unheard: bool = False
+    """From then until the machines that were not alive in the backup have been silent for `dead_after_s`."""
     awaits_facts: bool = False
     """Only the origin can say what was retired or deleted since the backup, so nothing new may start yet."""
 

@@ -89,6 +89,8 @@ class StartSpec(Data):
     """That of the token that asked. A deployment's is in its name instead, so ask `teams.team_of`."""
     gpu_shares: int = 0
     """A Pod's MIG devices, time slices and claimed GPUs. Only quotas count them. It needs format 4."""
+    claims: dict[str, int] = {}
+    """How many of those are in each DRA claim, by its UID. Pods that share one are charged for it once."""
 
     @property
     def charged_gpus(self) -> int:

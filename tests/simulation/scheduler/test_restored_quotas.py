@@ -65,7 +65,6 @@ def test_a_new_deployment_gets_what_the_late_machine_leaves_of_the_quota(
     assert len(fleet.catalog.starts_of_deployment["t/chat"]) == replicas
 
 
-@pytest.mark.xfail(strict=True, reason="a machine that the backup lacks is awaited only for the first 15 s")
 def test_a_machine_that_joined_after_the_backup_and_reports_late_leaves_its_team_within_quota() -> None:
     fleet = restored_without_m0(quota=4, in_backup=False)
     fleet.run(60)
@@ -73,3 +72,12 @@ def test_a_machine_that_joined_after_the_backup_and_reports_late_leaves_its_team
     fleet.cut.clear()
     fleet.run(5)
     assert fleet.catalog.quotas.used("t") <= 4
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_such_a_machine_counts_until_it_is_as_good_as_dead(is_declared: bool) -> None:
+    fleet = restored_without_m0(quota=4, in_backup=False)
+    fleet.run(280)
+    assert start(fleet, 2).state is State.REFUSED
+    fleet.submit(commands.DeclareDead(("m0",))) if is_declared else fleet.run(40)
+    assert start(fleet, 2).state is State.QUEUED

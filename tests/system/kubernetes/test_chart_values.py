@@ -74,3 +74,8 @@ def test_other_sites_reach_only_the_controllers_second_port_and_only_if_asked(tm
     assert "controller.replicas" in render(tmp_path, "sites: {serviceType: NodePort}").stderr
     rendered = render(tmp_path, "sites: {gateways: true}\nnode: {rackLabel: ''}").stdout
     assert "--gateway-annotation=weightline/gateway" in rendered and "[nodes], verbs: [get]}" in rendered
+
+
+def test_renamed_gpus_reach_the_gate_controller_and_the_driver(tmp_path: Path) -> None:
+    rendered = render(tmp_path, "gpuResources: [nvidia.com/a100]").stdout
+    assert rendered.count("--gpu-resource=nvidia.com/a100") == 2

@@ -22,3 +22,10 @@ def test_shares_of_gpus_are_counted_apart_from_whole_ones(name: str) -> None:
 def test_intels_gpus_count_but_their_memory_and_time_do_not() -> None:
     limits = {f"gpu.intel.com/{name}": "2" for name in ("xe", "i915", "millicores", "memory.max")}
     assert gpus_of(pod("p", containers=[{"name": "server", "resources": {"limits": limits}}])) == 4
+
+
+def test_a_renamed_gpu_counts_once_it_is_listed(monkeypatch) -> None:
+    monkeypatch.setattr("weightline.kubernetes.pods.RENAMED_GPUS", {"nvidia.com/a100", GPU})
+    limits = {"nvidia.com/a100": "2", GPU: "1", "nvidia.com/hostdev": "4"}
+    spec = spec_of(pod("p", "m:1", containers=[{"name": "server", "resources": {"limits": limits}}]))
+    assert spec.charged_gpus == 3

@@ -101,6 +101,9 @@ spec:
             - --token-file=/etc/weightline/token/gate.token
             - --ca-file=/etc/weightline/authority/ca.pem
             - --settings=/etc/weightline/settings/settings.json
+            {{- range .Values.gpuResources }}
+            - {{ printf "--gpu-resource=%s" . | quote }}
+            {{- end }}
           resources:
             requests: {cpu: 200m, memory: 256Mi}
           securityContext:

@@ -116,6 +116,9 @@ spec:
             - --node=$(NODE)
             - --agent=/run/weightline/agent.sock
             - {{ printf "--kubelet-dir=%s" $node.kubeletDir | quote }}
+            {{- range .Values.gpuResources }}
+            - {{ printf "--gpu-resource=%s" . | quote }}
+            {{- end }}
           env:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
           # So that `kubectl describe` says why it cannot start, as on a node without FUSE.

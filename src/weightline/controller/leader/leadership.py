@@ -296,6 +296,8 @@ class Leadership:
         self.scheduler.committed(catalog.generation, catalog.revision, now, catalog.format)
         self.scheduler.follow(catalog.state, now)
         self.scheduler.continue_from(earlier)
+        for (kind, name), error in islice(self.scheduler.load_errors.items(), 10):
+            log.error("the scheduler cannot load the %s %s", kind.__name__, name, exc_info=error)
         self._repeat_news({*catalog.state.machines, *self._telemetry.inventories, *self._telemetry.reports})
 
     def _repeat_news(self, machines: Iterable[str]) -> None:

@@ -215,7 +215,7 @@ class Driver:
             await asyncio.sleep(API_RETRY_S)
         return pod
 
-    async def _count_claimed_gpus(self, pod: Pod) -> int:
+    async def _count_claimed_gpus(self, pod: Pod) -> dict[str, int]:
         owner = owner_of(pod)
         while True:
             try:
@@ -334,11 +334,11 @@ def _read_context(context: dict[str, str]) -> Owner:
     return owner
 
 
-def _call_for(target: str, context: dict[str, str], pod: Pod, claimed_gpus: int) -> volumes.Acquire:
+def _call_for(target: str, context: dict[str, str], pod: Pod, claims: dict[str, int]) -> volumes.Acquire:
     """The kubelet names one volume in each call, and the pin must cover them all."""
     if not (spec := spec_of(pod)):
         raise WeightlineError(Code.BAD_REQUEST, "Weightline's volumes must be inline, not persistent volumes")
-    spec = replace(spec, gpu_shares=spec.gpu_shares + claimed_gpus)
+    spec = replace(spec, gpu_shares=spec.gpu_shares + sum(claims.values()), claims=claims)
     return volumes.Acquire(target, copy_in(context, pod), owner_of(pod), spec, _reads_directly(pod))
 
 

@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.defects import Defects
+from weightline.policy.scheduler.unloaded import Unloaded
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import is_guest, not_allowed, unknown_version
 from weightline.policy.state import CatalogState
@@ -41,6 +42,7 @@ class SchedulerCache:
         self.epoch = 0
         self.origin_is_away: Callable[[], bool] = lambda: False
         self.defects = Defects(lambda: self.working_s)
+        self.unloaded = Unloaded(self.state, lambda: self.working_s)
         self._stamps = 0
         self._listeners: dict[type, list[Callable[[Any, Any], None]]] = {k: [] for k in self.state.tables}
         self.end_listeners: list[Callable[[Start], None]] = []
@@ -79,12 +81,15 @@ class SchedulerCache:
 
     def observe(self, change: Change) -> None:
         old, new = self.state.apply(change)
-        if type(new) is Start and new.is_plain and (type(old) is not Start or old.is_plain):
-            for listener in self._on_plain_starts:
+        if (record := new or old) is None:
+            return
+        is_plain = type(new) is Start and new.is_plain and (type(old) is not Start or old.is_plain)
+        for listener in self._on_plain_starts if is_plain else self._listeners[type(record)]:
+            try:
                 listener(old, new)
-        elif old or new:
-            for listener in self._listeners[type(new or old)]:
-                listener(old, new)
+            except Exception as error:
+                if not self.unloaded.excuses(record, error):
+                    raise
 
     def write(self, change: Change) -> None:
         self._batch[change.kind if type(change) is Deletion else type(change), change.name] = change
@@ -118,6 +123,7 @@ class SchedulerCache:
     def reset_to(self, committed: CatalogState) -> None:
         """Drops every decision that `committed` does not hold."""
         self._batch.clear()
+        self.unloaded.is_loading = not any(self.state.tables.values())
         for kind, table in reversed(self.state.tables.items()):
             for name in [name for name in table if name not in committed.tables[kind]]:
                 self.observe(Deletion(kind, name))
@@ -125,6 +131,7 @@ class SchedulerCache:
             for name, record in committed.tables[kind].items():
                 if (ours := table.get(name)) is not record and ours != record:
                     self.observe(record)
+        self.unloaded.is_loading = False
 
     def report_of(self, machine: Machine) -> Report | None:
         """The machine's report, if its present agent wrote it under this generation of the catalog."""

@@ -10,6 +10,7 @@ from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.power_cuts import PowerCuts
+from weightline.records.deployments import DeletedDeployments
 from weightline.records.machines import Duty, Enrolment, Machine, Reprieve
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Presence
@@ -66,6 +67,8 @@ class Liveness:
         """Machines of a lost cluster that have yet to enrol in this one. Their silence says nothing."""
         self._locked_out: set[str] = set()
         """Others of that cluster, of which its backup has no record."""
+        self._restored_s = 0.0
+        cache.listen(DeletedDeployments, self._restore_changed)
         cache.listen(Machine, self._changed)
         cache.listen(Enrolment, self._enrolment_changed)
         cache.listen_unless_plain(self._start_changed)
@@ -106,6 +109,14 @@ class Liveness:
             if name not in self._given_up and self._silent_since[name] <= since_s:
                 self._given_up[name] = self._cache.working_s
                 _set_member(self._doubted, name, patience > 1)
+
+    def give_up_unheard(self) -> None:
+        """Quotas stop counting the machines that a backup lacks when any other would be declared dead."""
+        cache, restore = self._cache, self._cache.state.deleted_deployments
+        if self._locked_out:
+            self._restored_s = cache.working_s
+        elif restore.awaits_unheard and cache.working_s - self._restored_s >= self._dead_after_s:
+            cache.write(replace(restore, awaits_unheard=False))
 
     def is_booting(self, machine: str) -> bool:
         return self._power_cuts.hit(machine)
@@ -184,7 +195,7 @@ class Liveness:
         on_duty = (
             machine is not None
             and machine.duty is Duty.ACTIVE
-            and not (machine.set_aside_until or machine.lost)
+            and not (machine.set_aside_until or machine.lost or name in self._cache.unloaded.machines)
         )
         usable = alive and reconciled and on_duty and not silent and name not in self._unconfirmed
         if usable != (name in self.usable):
@@ -254,6 +265,10 @@ class Liveness:
     def _await_again(self, machine: str) -> None:
         self._given_up.pop(machine, None)
         self._doubted.discard(machine)
+
+    def _restore_changed(self, old: DeletedDeployments | None, new: DeletedDeployments | None) -> None:
+        if old is None or old.unknown_since:
+            self._restored_s = self._cache.working_s
 
     def _enrolment_changed(self, old: Enrolment | None, new: Enrolment | None) -> None:
         if either := new or old:

@@ -55,7 +55,7 @@ class Pods:
             if is_steered(start):
                 self._starts.stop(start)
             elif start.spec.charged_gpus:
-                self._cache.write(replace(start, spec=replace(start.spec, gpus=0, gpu_shares=0)))
+                self._cache.write(replace(start, spec=replace(start.spec, gpus=0, gpu_shares=0, claims={})))
 
     def claim(self, command: ClaimPod) -> Start:
         """Kubernetes has bound the Pod, so neither a cordon nor the machine's free GPUs are considered."""
@@ -125,9 +125,9 @@ class Pods:
                 self._cache.end(start, State.FAILED, reason)
 
     def _check_quota(self, spec: StartSpec, more_gpus: int) -> None:
-        charged = replace(spec, gpus=more_gpus)
         for team in owners_of(spec, self._cache.state.teams):
-            if reason := self._starts.within_quota(replace(charged, team=team), 1)[1]:
+            gpus = max(0, more_gpus - self._cache.state.quotas.shared_gpus(team, spec))
+            if reason := self._starts.within_quota(replace(spec, gpus=gpus, team=team), 1)[1]:
                 raise WeightlineError.of(reason)
 
     def _accepted(self, request: PodRequest) -> StartSpec:
@@ -143,7 +143,9 @@ class Pods:
         refuse_under_consent(self._cache, spec)
         team = team_of_pod(spec, self._cache.state.teams)
         shares = max(0, min(MAX_GPUS, request.spec.gpu_shares))
-        return replace(spec, team=team, gpu_shares=shares)
+        counts = request.spec.claims.values()
+        is_sound = min(counts, default=1) > 0 and sum(counts) <= shares
+        return replace(spec, team=team, gpu_shares=shares, claims=request.spec.claims if is_sound else {})
 
 
 def _as_pod(spec: StartSpec) -> StartSpec:

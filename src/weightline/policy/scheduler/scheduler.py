@@ -99,7 +99,7 @@ class Scheduler:
         self._rng = rng
         cache = self._cache = SchedulerCache()
         cache.origin_is_away = origin_is_away
-        self.state = cache.state
+        self.state, self.load_errors = cache.state, cache.unloaded.errors
         self.planner = Planner(cache.state, settings.planner, rng, settings.chooser, lambda: cache.working_s)
         cache.listen(Start, lambda old, new: self.planner.start_changed(old, new, cache.now))
         for kind in cache.state.tables.keys() - {Start}:
@@ -165,6 +165,7 @@ class Scheduler:
         cache.now, cache.format = now, catalog_format
         restored = generation != cache.generation
         cache.committed(generation, revision)
+        cache.unloaded.check()
         self._preemptions.committed()
         self._reloads.committed()
         if restored:
@@ -293,7 +294,8 @@ class Scheduler:
     def notices(self, now: float) -> list[str]:
         """What an operator should know. A standby gives the same as the leader."""
         of_machines = self._registrations.notices(now) + self.liveness.notices() + self._faulty.notices()
-        return self._cache.defects.notices() + of_machines + self.planner.notices(now)
+        defects = self._cache.defects.notices() + self._cache.unloaded.notices()
+        return defects + of_machines + self.planner.notices(now)
 
     def _apply(self, command: Command) -> list[Start] | None:
         cache = self._cache
@@ -393,7 +395,8 @@ class Scheduler:
 
     def _admit(self, command: commands.CreateStarts) -> tuple[StartSpec, list[Start], Reason | None]:
         """Books as many as it can. Returns the spec with its defaults, those starts, and why not more."""
-        if unadmitted := versions.unadmitted(self._cache, command.spec):
+        cache = self._cache
+        if unadmitted := versions.unadmitted(cache, command.spec) or cache.unloaded.refusal(command.spec):
             return command.spec, [], unadmitted
         spec = self._starts.resolve(command.spec)
         refuse_unused(self.state, spec)
@@ -483,6 +486,7 @@ class Scheduler:
         self._swept_at = cache.now
         self._retry_what_was_set_aside()
         self.liveness.give_up_overdue()
+        self.liveness.give_up_unheard()
         for machine in self.liveness.overdue():
             self.liveness.declare_dead(machine, by_operator=False)
         self._returns.sweep()

@@ -4,6 +4,7 @@ import pytest
 
 from tests.support.policy.attaching import AttachingFleet
 from tests.support.policy.queueing import QueueFleet
+from weightline.policy.planner import Planner
 from weightline.policy.planner.steering import Steering
 from weightline.policy.scheduler.attachments import Attachments
 from weightline.policy.scheduler.attachments.spreading import Spreading
@@ -11,7 +12,7 @@ from weightline.policy.scheduler.deployments import Deployments
 from weightline.policy.scheduler.guidance import Guide
 from weightline.policy.scheduler.handover import Handover
 from weightline.policy.scheduler.lifecycle import Lifecycle
-from weightline.records.starts import StartSpec
+from weightline.records.starts import StartSpec, State
 
 
 @pytest.mark.parametrize(
@@ -87,3 +88,44 @@ def test_a_failure_on_many_records_sets_their_part_of_the_work_aside(monkeypatch
     monkeypatch.setattr(Spreading, "advance", lambda *_, **__: 1 / 0)
     outlast(fleet, 2)
     assert fleet.running() and "its work on attachments" in str(fleet.scheduler.notices(fleet.now))
+
+
+def test_a_start_that_cannot_be_loaded_keeps_its_gpus_and_stops_no_other(monkeypatch):
+    fleet, real = QueueFleet(2), Planner.start_changed
+    (bad,) = fleet.ask("a:1", machine="m0")
+    fleet.run(2)
+
+    def start_changed(self, old, new, now):
+        real(self, old, new, now / ((new or old).name != bad.name))
+
+    monkeypatch.setattr(Planner, "start_changed", start_changed)
+    fleet.fail_over()
+    fleet.run(1)
+    good, refused = fleet.ask("a:1", 2)
+    fleet.run(700)
+    assert fleet.latest(good).is_serving and fleet.latest(bad).is_serving and refused.state is State.REFUSED
+    assert bad.name in str(fleet.scheduler.notices(fleet.now))
+    fleet.stop(bad)
+    with pytest.raises(RuntimeError, match="could not load has changed"):
+        fleet.run(605)
+    fleet.fail_over(rebuilt=True)
+    fleet.run(1)
+    assert fleet.ask("a:1")[0].machine == "m0" and not fleet.scheduler.notices(fleet.now)
+
+
+@pytest.mark.parametrize("name", ["m0", "b:1", "chat"])
+def test_no_kind_of_record_that_cannot_be_loaded_stops_the_scheduler(monkeypatch, name):
+    fleet, real = QueueFleet(3), Planner.changed
+    fleet.deploy("chat", StartSpec("b:1", machine="m0"), 1)
+    fleet.run(2)
+    monkeypatch.setattr(
+        Planner,
+        "changed",
+        lambda self, old, new, now: real(self, old, new, now / ((new or old).name != name)),
+    )
+    fleet.fail_over()
+    fleet.run(1)
+    (start,), (other,) = fleet.ask("a:1"), fleet.ask("b:1")
+    fleet.run(2)
+    assert fleet.latest(start).is_serving and fleet.latest(other).is_serving == (name != "b:1")
+    assert fleet.serving("chat") and name in str(fleet.scheduler.notices(fleet.now))

@@ -339,6 +339,27 @@ def test_gpus_that_only_the_node_knows_of_are_checked_when_it_claims_a_steered_s
     assert fleet.catalog.quotas.used("poor") == 3
 
 
+def test_pods_that_share_a_claim_are_charged_for_it_once_until_the_last_has_gone() -> None:
+    def with_claim(uid: str, claim: str) -> PodRequest:
+        pod = request(uid, "poor/m:1", gpus=0)
+        return replace(pod, spec=replace(pod.spec, gpu_shares=2, claims={claim: 2}))
+
+    fleet = with_quotas(poor=3)
+    for uid in "ab":
+        fleet.mounted("k0", with_claim(uid, "shared"))
+    assert fleet.claim("k0", with_claim("c", "another")).refusal.cause == "over_quota"
+    for uid, used in ("a", 2), ("b", 0):
+        fleet.submit(commands.SteerPods((), (uid,)))
+        assert fleet.catalog.quotas.used("poor") == used
+
+
+def test_after_a_restore_a_node_that_shows_no_gpus_may_have_any_number() -> None:
+    fleet = with_quotas(poor=8)
+    fleet.describe(k0=Node("uid", 0))
+    fleet.catalog.apply(replace(fleet.catalog.machines["k0"], uncounted=True))
+    assert fleet.catalog.quotas.fit("poor", StartSpec("poor/m:1", 1), 1)[0] == 0
+
+
 def test_a_pod_of_two_teams_shows_neither_the_others_version() -> None:
     fleet = with_quotas(rich=8, poor=2)
     both = fleet.mounted("k0", request("a", "rich/m:1", "poor/m:1", gpus=1))

@@ -152,7 +152,7 @@ class Deployments:
         is_early = self._cache.working_s - self._led_since_s < REPLACE_WITHIN_S
         unknown = restoring.not_yet_known(self._cache, due) if is_early else ()
         if state.deleted_deployments.unknown_since and not (is_early and restoring.awaits_any(self._cache)):
-            self._cache.write(replace(state.deleted_deployments, unknown_since=0.0))
+            self._cache.write(replace(state.deleted_deployments, unknown_since=0.0, awaits_unheard=True))
         releases = self._queue.releases
         order = self._queue.in_order(due)
         # Half of the work goes to those that have been due longest, so that each gets its turn.
