@@ -23,6 +23,7 @@ from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.scheduler.machines import is_unheard
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.telemetry import holding_of
+from weightline.records.machines import Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import ALIVE, Holding, Phase
 from weightline.records.starts import DAEMON_NOT_STOPPED, LEFTOVER_CAUSES, UNKILLABLE, Member, Start, State
@@ -52,6 +53,7 @@ class Groups:
         self._unsteady: dict[str, float] = {}
         """The replicas that are not running, and since when this scheduler has known so."""
         cache.listen_unless_plain(self._changed)
+        cache.listen(Machine, self._machine_changed)
         # The other listeners then find the replica as this end leaves it.
         cache.end_listeners.insert(0, lambda ended: roster.note_end(cache, ended))
         lifecycle.on_member_news = self._touch
@@ -202,6 +204,11 @@ class Groups:
 
     def _touch(self, member: Start) -> None:
         self._due[member.replica_id] = None
+
+    def _machine_changed(self, old: Machine | None, new: Machine | None) -> None:
+        """A group that drains beside a lost server stops in the same commit as that."""
+        if old and old.reprieves and not (new and new.reprieves.keys() >= old.reprieves.keys()):
+            self.sweep()
 
     def _changed(self, old: Start | None, new: Start | None) -> None:
         if not ((start := new or old) and (start.member or start.group)):
