@@ -11,7 +11,7 @@ none.
 an operator alone, as purges do, would stop every team's growth for the machines that died in the week before the backup. A node that shows
 no GPUs counts as the most that one can have.
 
-**Test.** `tests/simulation/scheduler/test_restored_quotas.py`, and `test_after_a_restore_a_node_that_shows_no_gpus_may_have_any_number`.
+**Test.** `tests/simulation/scheduler/test_restored_quotas.py`, and `tests/unit/policy/test_uncounted.py`.
 
 **Cost.** Teams near their quota cannot grow for five minutes after a restore if such machines stay away. One that returns later still has
 its servers adopted, as any dead machine does.

@@ -12,7 +12,7 @@ from weightline.records.machines import Machine, MachineSpec
 @pytest.mark.parametrize(
     ("allocatable", "gpus"),
     [
-        ({"cpu": "8"}, 0),
+        ({"cpu": "8"}, 1024),  # It may offer any number through DRA.
         ({"nvidia.com/gpu": "8"}, 8),
         ({"nvidia.com/gpu": "4", "nvidia.com/mig-1g.5gb": "28"}, 32),
     ],

@@ -353,13 +353,6 @@ def test_pods_that_share_a_claim_are_charged_for_it_once_until_the_last_has_gone
         assert fleet.catalog.quotas.used("poor") == used
 
 
-def test_after_a_restore_a_node_that_shows_no_gpus_may_have_any_number() -> None:
-    fleet = with_quotas(poor=8)
-    fleet.describe(k0=Node("uid", 0))
-    fleet.catalog.apply(replace(fleet.catalog.machines["k0"], uncounted=True))
-    assert fleet.catalog.quotas.fit("poor", StartSpec("poor/m:1", 1), 1)[0] == 0
-
-
 def test_a_pod_of_two_teams_shows_neither_the_others_version() -> None:
     fleet = with_quotas(rich=8, poor=2)
     both = fleet.mounted("k0", request("a", "rich/m:1", "poor/m:1", gpus=1))
