@@ -10,23 +10,29 @@ LONGEST = [
     TESTS / name
     for name in (
         "system/catalog/test_commands.py",
+        "simulation/scheduler/test_room_oracle.py",
+        "simulation/test_teams.py",
         "system/kubernetes/test_real_kubelet.py",
+        "system/catalog/test_restoring.py",
+        "system/install/test_upgrade.py",
+        "system/catalog/test_shared_origin.py",
         "system/kubernetes/test_node_changes.py",
+        "system/lab/test_playing.py",
         "system/agent/test_as_ordinary_user.py",
-        "system/manual/test_recovery_runbooks.py",
+        "system/faults/test_shielded_servers.py",
         "system/agent/test_real_memory.py",
         "system/kubernetes/test_container_starts.py",
         "system/install/test_earlier_clusters.py",
         "system/faults/test_storms.py",
         "system/kubernetes/test_gate.py",
-        "system/manual/test_routine_runbooks.py",
         "system/kubernetes/test_controller_pods.py",
-        "system/install/test_upgrade.py",
         "system/kubernetes/test_chart_upgrade.py",
+        "system/faults/test_warm_starts.py",
+        "system/faults/test_reloads.py",
         "simulation/test_deployments.py",
         "simulation/test_names.py",
+        "simulation/workloads/test_simulator.py",
         "simulation/workloads/test_regression.py",
-        "system/faults/test_reloads.py",
     )
 ]
 """The files that take minutes, with the longest near the front."""
