@@ -301,8 +301,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [console_calls_a_takeover_a_roll](bugs/console_calls_a_takeover_a_roll.md) | The console said that the release which was taking over was being replaced |
 | [console_calls_the_good_release_outgoing](bugs/console_calls_the_good_release_outgoing.md) | The console said that it was replacing the good release while a halt was on trial |
 | [console_figures_disagree](bugs/console_figures_disagree.md) | The console's figures disagreed with each other and with `status` |
+| [console_is_blank_under_a_proxys_path](bugs/console_is_blank_under_a_proxys_path.md) | The console was blank under a proxy's path |
 | [console_misleads_a_team](bugs/console_misleads_a_team.md) | The console signed a team out, and showed it busy machines as idle |
 | [console_misses_attachments](bugs/console_misses_attachments.md) | The console showed an adapter in use as unused, and a stuck one as loaded |
+| [console_misses_progress_in_other_sites](bugs/console_misses_progress_in_other_sites.md) | The console left out the progress of replicas in other sites |
+| [console_raises_false_alarms](bugs/console_raises_false_alarms.md) | The console raised false alarms, and missed a true one |
+| [console_says_too_little_in_small_ways](bugs/console_says_too_little_in_small_ways.md) | The console confused in seven small ways |
 | [container_outlives_killed_keeper](bugs/container_outlives_killed_keeper.md) | A container outlived its pin |
 | [container_relies_on_a_slow_check](bugs/container_relies_on_a_slow_check.md) | A container that relied on a slow check got no check of its own |
 | [container_restarts_unchecked](bugs/container_restarts_unchecked.md) | A Pod's container started on a copy that had not been checked since its mount |

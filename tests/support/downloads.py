@@ -15,11 +15,10 @@ from tests.support.kubernetes.control_plane import kubectl_program, server_progr
 from tests.support.kubernetes.installed_chart import helm_program
 from tests.support.kubernetes.kubelet import node_tools
 from tests.support.origin.seaweed import weed_program
-from tests.support.publish.stores import azurite_program, installed, registry_program
+from tests.support.publish.stores import azurite_program, registry_program, unpacked
 from weightline.etcd.supervisor.binary import etcd_version, find_etcd, install_old_etcd, install_once
 
 MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
-_PROMETHEUS = "apt-get download prometheus || (apt-get update && apt-get download prometheus)"
 
 
 def model_snapshot() -> str:
@@ -35,7 +34,11 @@ def coredns_program() -> Path:
 
 
 def prometheus_programs() -> Path:
-    return installed("prometheus", f"{_PROMETHEUS}; dpkg -x *.deb .") / "usr/bin"
+    return unpacked("prometheus", "prometheus") / "usr/bin"
+
+
+def web_programs() -> Path:
+    return unpacked("web", "nginx libnss3-tools") / "usr"
 
 
 def main() -> None:
@@ -54,6 +57,7 @@ def main() -> None:
         "the registry": registry_program,
         "ORAS": oras_program,
         "Prometheus": prometheus_programs,
+        "nginx and certutil": web_programs,
         MODEL: model_snapshot,
     } | ({"the kubelet": node_tools, "CoreDNS": coredns_program} if os.geteuid() == 0 else {})
     downloads |= {f"Weightline {release}": partial(built_once, release) for release in RELEASES}

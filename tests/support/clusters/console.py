@@ -3,12 +3,15 @@
 import base64
 import hashlib
 import io
+import os
 import random
 import re
 import shutil
 import ssl
+import subprocess
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import msgspec
@@ -19,6 +22,7 @@ from matplotlib.image import imread
 from playwright.sync_api import Page, expect, sync_playwright
 
 from tests.support.clusters.local import PATIENCE_S, eventually
+from tests.support.downloads import web_programs
 from weightline.client import ClusterFile
 from weightline.controller.api.snapshot import BurstRow, MachineRow, Snapshot, VersionRow, WorkRow
 from weightline.records.reports import Phase
@@ -30,16 +34,20 @@ expect.set_options(timeout=PATIENCE_S * 1000)
 
 
 @contextmanager
-def browser_page(width: int = 1440, height: int = 860, trusted: Sequence[str] = ()) -> Iterator[Page]:
+def browser_page(
+    width: int = 1440, height: int = 860, trusted: Sequence[str] = (), home: Path | None = None
+) -> Iterator[Page]:
     """Fails on leaving if the page had an error, broke its security policy or left loopback.
 
-    The browser accepts the keys that the HTTPS servers at the `trusted` URLs have now.
+    The browser accepts the keys that the HTTPS servers at the `trusted` URLs have now, and the authorities
+    that `trust` has put into `home`.
     """
     problems: list[str] = []
     with sync_playwright() as playwright:
         no_outside = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"
         keys = f"--ignore-certificate-errors-spki-list={','.join(map(_key_hash, trusted))}"
-        browser = playwright.chromium.launch(executable_path=CHROMIUM, args=[no_outside, keys])
+        env = os.environ | ({"HOME": str(home)} if home else {})
+        browser = playwright.chromium.launch(executable_path=CHROMIUM, args=[no_outside, keys], env=env)
         page = browser.new_page(viewport={"width": width, "height": height})
         page.on("pageerror", lambda error: problems.append(str(error)))
         page.on("console", lambda line: "Policy" in line.text and problems.append(line.text))
@@ -47,6 +55,15 @@ def browser_page(width: int = 1440, height: int = 860, trusted: Sequence[str] = 
         yield page
         browser.close()
     assert problems == []
+
+
+def trust(home: Path, authority: Path) -> Path:
+    """Adds the authority to the browser's own store, as a user would."""
+    (store := home / ".pki/nssdb").mkdir(parents=True)
+    certutil = [web_programs() / "bin/certutil", "-d", f"sql:{store}"]
+    subprocess.run([*certutil, "-N", "--empty-password"], check=True)
+    subprocess.run([*certutil, "-A", "-t", "C,,", "-n", "authority", "-i", authority], check=True)
+    return home
 
 
 def _key_hash(url: str) -> str:

@@ -22,7 +22,7 @@ import weightline
 from tests.support.clusters.local import eventually
 from tests.support.kubernetes.control_plane import RELEASE, ControlPlane
 from tests.support.kubernetes.sandbox import Sandbox
-from tests.support.publish.stores import installed
+from tests.support.publish.stores import unpacked
 from weightline.etcd.supervisor.binary import find_etcd, install_once
 
 NODE = "gpu-1"
@@ -98,8 +98,7 @@ _KUBELET = {
 
 def node_tools() -> dict[str, Path]:
     """What the sandbox must share. Installing it needs the host's network."""
-    download = f"apt-get download {_PACKAGES} || (apt-get update && apt-get download {_PACKAGES})"
-    debian = installed("containerd", f'{download}; for d in *.deb; do dpkg -x "$d" .; rm "$d"; done')
+    debian = unpacked("containerd", _PACKAGES)
     kubelet = install_once(f"kubernetes-node {RELEASE}.*", "kubelet").parents[1]
     other = {"containerd": Path(OTHER_CONTAINERD)} if OTHER_CONTAINERD else {}
     return {"debian": debian, "kubelet": kubelet, **other, **_borrowed()}

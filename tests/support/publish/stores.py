@@ -16,7 +16,6 @@ from pathlib import Path
 from tests.support.clusters.local import eventually
 
 _AZURITE = "npm install --silent --no-audit --no-fund --prefix . azurite@3.35.0"
-_REGISTRY = "apt-get download docker-registry || (apt-get update && apt-get download docker-registry)"
 
 
 def installed(name: str, script: str) -> Path:
@@ -30,12 +29,18 @@ def installed(name: str, script: str) -> Path:
     return home
 
 
+def unpacked(name: str, packages: str) -> Path:
+    """Debian's packages, without what they depend on."""
+    download = f"apt-get download {packages} || (apt-get update && apt-get download {packages})"
+    return installed(name, f'{download}; for d in *.deb; do dpkg -x "$d" .; rm "$d"; done')
+
+
 def azurite_program() -> Path:
     return installed("azurite", _AZURITE) / "node_modules/.bin/azurite-blob"
 
 
 def registry_program() -> Path:
-    return installed("registry", f"{_REGISTRY}; dpkg -x *.deb .") / "usr/bin/docker-registry"
+    return unpacked("registry", "docker-registry") / "usr/bin/docker-registry"
 
 
 def free_port() -> int:

@@ -1,12 +1,14 @@
 """What is in view, on small screens too. The page's files and the API's answers are served by the test."""
 
 import re
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 from importlib.resources import files
 from urllib.parse import urlsplit
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 from playwright.sync_api import Page, Route, expect
 
@@ -148,3 +150,42 @@ def test_a_bursts_rate_covers_its_further_versions_and_counts_each_machine_once(
     machines = [replace(each, work=work) for each in made_up_snapshot(3, 0).machines]
     with console(1440, 860, machines=machines, bursts=[BurstRow("b:1", waiting=3, further=["l:1"])]) as page:
         expect(page.locator("#bursts")).to_contain_text("3 machines fetching · 3 from the origin6 kB/s")
+
+
+def test_a_live_burst_keeps_its_share_beside_a_failure():
+    bursts = [BurstRow("m:1", waiting=3, failed=1, progress=2), BurstRow("m:2", failed=1)]
+    with console(1440, 860, bursts=bursts) as page:
+        expect(page.locator("#bursts .item > .row:first-child")).to_have_text(
+            ["m:150% · 1 failed", "m:21 failed"]
+        )
+
+
+def test_the_fleet_names_its_site_and_what_fills_its_disks():
+    machines = [replace(each, copies=0, fetches=1) for each in made_up_snapshot(3, 0).machines]
+    with console(1440, 860, machines=machines, site="paris") as page:
+        expect(page.locator("#totals")).to_contain_text("in 0 copies and 3 fetches")
+        expect(page.locator("header")).to_contain_text("Site paris")
+
+
+@pytest.mark.parametrize("width", [390, 850, 901, 1024, 1251])
+def test_no_tile_sits_alone_in_part_of_a_row_and_no_figure_is_cut(width):
+    with console(width, 768) as page:
+        tiles = page.locator("#totals .card")
+        expect(tiles.last).to_contain_text("GB/s")
+        rows = Counter[float]()
+        for box in (tile.bounding_box() for tile in tiles.all()):
+            rows[box["y"]] += box["width"]
+        assert min(rows.values()) > 0.85 * page.locator("#totals").bounding_box()["width"]
+        cut = "all => all.filter((each) => each.scrollWidth > each.clientWidth).length"
+        assert page.locator("#totals .figure").evaluate_all(cut) == 0
+
+
+def test_a_phone_shows_the_bursts_at_once_and_no_empty_map():
+    with console(
+        390, 720, machines=made_up_snapshot(3, 0).machines, bursts=[BurstRow("m:1", waiting=3)]
+    ) as page:
+        expect(page.locator("#bursts .item")).to_be_in_viewport(ratio=1)
+        assert (
+            page.locator("#map").bounding_box()["height"]
+            > 0.9 * page.locator("#map-frame").bounding_box()["height"]
+        )

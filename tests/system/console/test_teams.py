@@ -119,7 +119,7 @@ def test_a_team_sees_that_others_use_a_machine_or_a_shared_version_but_nothing_o
         expect(page.locator("#versions a", has_text="shared:1")).to_contain_text("used by others")
         page.locator("#version button").click()
         expect(page.locator("#legend")).to_contain_text(
-            "IdleFetchingVerifying or startingServingUsed by others"
+            "IdleFetchingVerifying, starting or reloadingServingUsed by others"
         )
         await_on_map(page, OTHERS)
         assert "search/" not in page.locator("body").text_content()

@@ -1,10 +1,11 @@
 """Groups a version's starts into bursts: starts that waited at the same time."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from weightline.controller.api.index import StartSummary
+from weightline.records.deployments import Deployment
 from weightline.records.starts import State
 
 
@@ -60,3 +61,31 @@ class Bursts:
                 total.ready += burst.ready
                 total.doubted += burst.doubted
                 total.failed += burst.failed
+
+
+def without_failures_made_good(
+    starts: Sequence[tuple[str, StartSummary]], deployments: Mapping[str, Deployment]
+) -> Iterator[tuple[str, StartSummary] | None]:
+    """Leaves out each replica's failure that says nothing of its deployment today. None is a place to pause.
+
+    That is one from before the latest change, or before a later replica of its version came to run. A halt
+    outlasts a change of the count, and so do its failures.
+    """
+    ran_since: dict[tuple[str | None, str], float] = {}
+    for _, start in starts:
+        if start.deployment and start.ready and not start.failed_at:
+            key = start.deployment, start.version
+            ran_since[key] = max(ran_since.get(key, 0), start.created_at)
+        yield None
+
+    def is_past(start: StartSummary) -> bool:
+        if not (start.deployment and start.failed_at):
+            return False
+        if (record := deployments.get(start.deployment)) is None:
+            return True
+        changed_at = (record.released_at or 0) if record.needs_operator else record.updated_at
+        return start.failed_at < changed_at or start.failed_at <= ran_since.get(
+            (record.name, start.version), 0
+        )
+
+    yield from (None if is_past(each[1]) else each for each in starts)

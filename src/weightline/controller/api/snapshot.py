@@ -9,20 +9,22 @@ from itertools import islice, starmap
 from msgspec.structs import replace
 
 from weightline.controller.api.attached import count_able, summary
-from weightline.controller.api.bursts import Burst, Bursts
+from weightline.controller.api.bursts import Burst, Bursts, without_failures_made_good
 from weightline.controller.api.context import Api
 from weightline.controller.api.fleet import get_cluster
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.teams import team_views
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
+from weightline.records.anywhere import SITE_UNREACHABLE
 from weightline.records.attachment_views import AttachmentView
 from weightline.records.attachments import Target
 from weightline.records.deployments import Deployment
+from weightline.records.limits import MAX_PAGE_ITEMS
 from weightline.records.names import part_of, version_of
 from weightline.records.parts import copy_names
 from weightline.records.reasons import Reason
 from weightline.records.reports import CopyWork, Phase
-from weightline.records.starts import Start, State, start_id
+from weightline.records.starts import PREEMPTED, RELOADING, Start, State, start_id
 from weightline.records.teams import TeamView
 from weightline.records.views import (
     AttachmentState,
@@ -43,6 +45,7 @@ BURSTS_SHOWN_S = 1800.0
 """How long after its request a burst with failures stays in view."""
 MOST_RECENT_STARTS = 20_000
 SCAN_BATCH = 500
+_WAITING = (State.QUEUED, State.PLACED)
 
 routes = Routes()
 
@@ -84,6 +87,9 @@ class MachineRow(View, array_like=True):
     drain_by: float | None = None
     has_others: bool = False
     """It has starts that the token may not see."""
+    reloading: int = 0
+    fetches: int = 0
+    """They take room on its disk already."""
 
 
 class VersionRow(View):
@@ -124,6 +130,10 @@ class BurstRow(View):
     """In the place of warming: the replicas that run already, and wait to load it."""
     further: list[str] = []
     """The other versions that the waiting replicas need."""
+    elsewhere: int = 0
+    """How many of the waiting replicas are in other sites."""
+    for_others: bool = False
+    """In the place of warming: starts that the token may not see wait for it."""
 
 
 class DeploymentRow(View):
@@ -133,7 +143,14 @@ class DeploymentRow(View):
     outgoing: dict[str, int]
     releases: list[ReleaseView] = []
     attachments: list[AttachmentView] = []
-    """A few of them, and first those that are not attached."""
+    """A few of them: first those that have failed, and last those that are attached."""
+    failed_attachments: int = 0
+    in_doubt: int = 0
+
+    @property
+    def rank(self) -> tuple[bool, bool, str]:
+        view = self.deployment
+        return not (view.halted or self.failed_attachments), view.settled, view.name
 
 
 class VersionFocus(View):
@@ -168,6 +185,8 @@ class Snapshot(View):
     teams: list[TeamView] = []
     team: str = ""
     """That of the token. The rest then leaves out what is other teams'."""
+    further_members: int = 0
+    """By how many the running servers outnumber their replicas."""
 
 
 @dataclass
@@ -209,6 +228,7 @@ async def read_snapshot(api: Api, query: SnapshotQuery, viewer: Viewer = WHOLE_F
         site=api.render.site,
         teams=heapq.nsmallest(MAX_ROWS, teams, key=lambda team: (-team.used_gpus, team.name)),
         team=viewer.team,
+        further_members=survey.further_members,
     )
 
 
@@ -223,6 +243,9 @@ class _Survey:
         self._state = api.state
         self._in_doubt: set[str] = set()
         self._used_by_others: set[str] = set()
+        self._awaited_by_others: set[str] = set()
+        self._elsewhere: dict[str, Start] = {}
+        self.further_members = 0
         self.activity: defaultdict[str, _Activity] = defaultdict(_Activity)
         self.machines: list[MachineRow] = []
         self.bursts: list[BurstRow] = []
@@ -232,12 +255,12 @@ class _Survey:
         collect, state = self._api.pacer.collect, self._state
         self.machines = await collect(map(self.machine, list(state.machines)))
         await collect(map(self.count, list(state.starts.values())))
+        await self.ask_other_sites()
         rows = await collect(map(self.deployment, list(state.deployments.values())))
         settled = {row.deployment.name for row in rows if row.deployment.settled}
-        self.deployments = heapq.nsmallest(
-            MAX_ROWS, rows, key=lambda row: (row.deployment.settled, row.deployment.name)
-        )
-        self.deployments = [await self.in_detail(row) for row in self.deployments]
+        rows = [await self.with_attachments(row) if row.deployment.attachments else row for row in rows]
+        shown = heapq.nsmallest(MAX_ROWS, rows, key=lambda row: row.rank)
+        self.deployments = await collect(map(self.with_releases, shown))
         bursts = await self.recent_bursts(settled)
         bursts = heapq.nsmallest(MAX_ROWS, bursts, key=lambda each: (-len(each.waiting), -each.since))
         failures = await self._api.read_starts([burst.last_failure[1] for burst in bursts if burst.failed])
@@ -253,11 +276,12 @@ class _Survey:
         view = self._api.render.machine(record)
         starts = self.starts_on(name)
         states = [start.state for start in starts]
-        running = sum(self._state.replica_of(start).is_serving for start in starts)
+        replicas = [self._state.replica_of(start) for start in starts if start.state is State.RUNNING]
+        running, reloading = sum(map(_runs, replicas)), sum(map(_reloads, replicas))
         report = self._api.core.telemetry.reports.get(name)
         heard = report and view.state not in (MachineState.SILENT, MachineState.DEAD)
-        work = []
-        for job in report.work if report and heard else ():
+        jobs, work = report.work if report and heard else (), []
+        for job in jobs:
             if not self._viewer.may_use(job.version):
                 continue
             sources = job.detail.sources if job.detail else ()
@@ -285,12 +309,14 @@ class _Survey:
             used_bytes=view.used_bytes,
             copies=view.copies,
             running=running,
-            in_doubt=states.count(State.RUNNING) - running,
+            in_doubt=len(replicas) - running - reloading,
             waiting=states.count(State.QUEUED) + states.count(State.PLACED),
             work=work,
             custody=view.custody,
             drain_by=view.drain_by,
             has_others=view.starts > len(starts),
+            reloading=reloading,
+            fetches=sum(job.phase is Phase.FETCHING for job in jobs),
         )
 
     def starts_on(self, machine: str) -> list[Start]:
@@ -301,37 +327,59 @@ class _Survey:
             return
         bindings = self._state.bindings_on.get(start.name, {}).values()
         has = {*map(version_of, start.spec.versions), *(each.version for each in bindings if each.is_loaded)}
+        coming = {each.version for each in bindings if each.is_arriving}
+        coming = coming.union([version_of(start.next_version)] if start.next_version else ()) - has
         if not self._viewer.has(start):
             self._used_by_others |= has
+            self._awaited_by_others |= coming | has if start.state in _WAITING else coming
             return
         for version in has:
             if start.is_serving:
                 self.activity[version].running.append(start)
-            elif start.state in (State.QUEUED, State.PLACED):
+            elif start.state in _WAITING:
                 self.activity[version].waiting.append(start)
-        coming = {each.version for each in bindings if each.is_arriving}
-        for version in coming.union([version_of(start.next_version)] if start.next_version else ()) - has:
+        for version in coming:
             self.activity[version].loading.append(start)
-        if start.state is State.RUNNING and not start.is_serving:
+        if _is_in_doubt(start):
             self._in_doubt.add(start.name)
+        if start.group and _runs(start):
+            self.further_members += len(start.machines) - 1
+
+    async def ask_other_sites(self) -> None:
+        """Only a start's own site knows how far it has come."""
+        remotes = list(self._state.remote_starts.values())
+        starts = await self._api.pacer.collect(
+            r.start if self._viewer.has(r.start) else None for r in remotes
+        )
+        self._in_doubt.update(start.name for start in starts if _is_in_doubt(start))
+        waiting = [start for start in starts if start.state in _WAITING]
+        for first in range(0, len(waiting), MAX_PAGE_ITEMS):
+            asked = await self._api.remotes.up_to_date(waiting[first : first + MAX_PAGE_ITEMS])
+            self._elsewhere |= {start.name: start for start in asked}
 
     def deployment(self, deployment: Deployment) -> DeploymentRow | None:
         if not self._viewer.owns(deployment.name):
             return None
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
-        return DeploymentRow(self._api.render.deployment(deployment), outgoing_versions(deployment, starts))
+        view, outgoing = self._api.render.deployment(deployment), outgoing_versions(deployment, starts)
+        return DeploymentRow(view, outgoing, in_doubt=sum(map(_is_in_doubt, starts)))
 
-    async def in_detail(self, row: DeploymentRow) -> DeploymentRow:
+    def with_releases(self, row: DeploymentRow) -> DeploymentRow:
+        record = self._state.deployments.get(row.deployment.name)
+        releases = self._api.render.releases(record) if record else ()
+        return replace(row, releases=list(islice(releases, RELEASES_SHOWN)))
+
+    async def with_attachments(self, row: DeploymentRow) -> DeploymentRow:
         state, target = self._state, Target(row.deployment.name)
-        record = state.deployments.get(target.name)
-        releases = list(islice(self._api.render.releases(record) if record else (), RELEASES_SHOWN))
         able = count_able(state, target)
         views = await self._api.pacer.collect(
             summary(state, target, each.alias, able) for each in state.attached_to(target)
         )
         await self._api.pacer.yield_turn()
-        views.sort(key=lambda each: (each.state is AttachmentState.ATTACHED, each.name))
-        return replace(row, releases=releases, attachments=views[:ATTACHMENTS_SHOWN])
+        order = {AttachmentState.FAILED: 0, AttachmentState.ATTACHED: 2}
+        views.sort(key=lambda each: (order.get(each.state, 1), each.name))
+        failed = sum(each.state is AttachmentState.FAILED for each in views)
+        return replace(row, attachments=views[:ATTACHMENTS_SHOWN], failed_attachments=failed)
 
     async def recent_bursts(self, settled: set[str]) -> list[Burst]:
         """A deployment that has `settled` has made its failures good, so its replicas are left out."""
@@ -347,35 +395,42 @@ class _Survey:
                 break
             await pacer.yield_turn()
         waiting = [start.name for activity in self.activity.values() for start in activity.waiting]
-        ids = dict.fromkeys(sorted(recent + waiting))
+        ids = dict.fromkeys(sorted([*recent, *waiting, *self._elsewhere]))
+        summaries = ((id, index.summary(id)) for id in ids if id in index)
+        starts = await pacer.collect(None if each[1].deployment in settled else each for each in summaries)
+        starts = await pacer.collect(without_failures_made_good(starts, self._state.deployments))
         bursts = Bursts()
-        summaries = ((id, index.summary(id), id in self._in_doubt) for id in ids if id in index)
-        await pacer.collect(
-            starmap(bursts.add, (each for each in summaries if each[1].deployment not in settled))
-        )
+        await pacer.collect(starmap(bursts.add, ((id, start, id in self._in_doubt) for id, start in starts)))
         return list(bursts.finish())
 
     async def burst(self, burst: Burst, reasons: dict[str, Reason | None]) -> BurstRow:
         core = self._api.core
-        starts = list(filter(None, map(self._state.starts.get, burst.waiting)))
+        starts = [
+            start for id in burst.waiting if (start := self._elsewhere.get(id) or self._state.live_start(id))
+        ]
         needed = {version_of(copy) for start in starts for copy in start.spec.with_versions.values()}
-        seen = await self._api.pacer.collect(map(self._api.render.progress, starts))
-        steps = [progress for progress, _ in seen if progress]
+        seen = await self._api.pacer.collect(map(self._api.render.start, starts))
+        steps = [view.progress for view in seen if view.progress]
+        # A site that does not answer has left its last estimate standing.
+        heard = (view for view in seen if not (view.reason and view.reason.cause == SITE_UNREACHABLE))
+        estimates = (view.progress.eta_s for view in heard if view.progress)
         return BurstRow(
             version=burst.version,
             ready=burst.ready,
             waiting=len(burst.waiting),
             failed=len(burst.failed),
             progress=sum(
-                1 if step.phase is Phase.VERIFYING else step.done_bytes / (step.total_bytes or 1)
+                1 if step.phase == Phase.VERIFYING else step.done_bytes / (step.total_bytes or 1)
                 for step in steps
-            ),
+            )
+            + sum(view.state is State.RUNNING for view in seen),
             age_s=max(0.0, core.now() - (burst.since if burst.waiting else burst.last_failure[0])),
-            eta_s=max((step.eta_s for step in steps if step.eta_s), default=None),
-            reason=next((reason for _, reason in seen if reason), None),
+            eta_s=max(filter(None, estimates), default=None),
+            reason=next((view.reason for view in seen if view.reason), None),
             failure=reasons.get(burst.last_failure[1]) if burst.failed else None,
             in_doubt=burst.doubted,
             further=sorted(filter(self._viewer.may_use, needed - {burst.version})),
+            elsewhere=sum(start.site not in ("", self._api.render.site) for start in starts),
         )
 
     def warming(self, version: str) -> BurstRow:
@@ -388,6 +443,7 @@ class _Survey:
             copies=self._state.count_copies(version),
             fetches=len(fetches),
             loading=len(self.activity[version].loading),
+            for_others=version in self._awaited_by_others,
         )
 
     def rank(self, name: str) -> tuple[int, int, float, str] | None:
@@ -439,6 +495,19 @@ class _Survey:
             versions=[copy.version for copy in copies],
             parts=[copy.part for copy in copies],
         )
+
+
+def _runs(replica: Start) -> bool:
+    """One that is to give way to another has nothing wrong with it."""
+    return replica.state is State.RUNNING and (replica.reason is None or replica.reason.cause == PREEMPTED)
+
+
+def _reloads(replica: Start) -> bool:
+    return replica.reason is not None and replica.reason.cause == RELOADING.cause
+
+
+def _is_in_doubt(replica: Start) -> bool:
+    return replica.state is State.RUNNING and not (_runs(replica) or _reloads(replica))
 
 
 def outgoing_versions(deployment: Deployment, starts: Iterable[Start]) -> dict[str, int]:

@@ -30,9 +30,14 @@ def routes(core: Core) -> list[web.RouteDef]:
         for file in (files(__name__) / "static").iterdir()
         if (suffix := PurePath(file.name).suffix) in _TYPES
     }
-    return [web.get(path, pages["index.html"]) for path in ("/", "/console", "/console/")] + [
-        web.get(f"/console/{name}", page) for name, page in pages.items()
-    ]
+    # Its links are relative, so that a proxy may serve it under any path.
+    index = (files(__name__) / "static/index.html").read_bytes()
+    from_above = _page(core, index.replace(b'"./', b'"console/'), _TYPES[".html"])
+    return [
+        web.get("/", from_above),
+        web.get("/console", from_above),
+        web.get("/console/", pages["index.html"]),
+    ] + [web.get(f"/console/{name}", page) for name, page in pages.items()]
 
 
 def _page(core: Core, body: bytes, content_type: str) -> Handler:

@@ -8,7 +8,7 @@ import numpy as np
 
 from tests.support.policy.deployments import change, chat, deployed, end_servers, rolled, run_until
 from weightline.controller.api import waits
-from weightline.controller.api.bursts import Bursts
+from weightline.controller.api.bursts import Bursts, without_failures_made_good
 from weightline.controller.api.index import StartIndex
 from weightline.controller.api.paging import Pacer
 from weightline.controller.api.shared_results import SharedResults
@@ -76,6 +76,28 @@ def test_the_failure_shown_is_the_one_that_happened_last():
         for start in starts:
             bursts.add(start.name, index.summary(start.name))
         assert [burst.last_failure for burst in bursts.finish()] == [(last.ended_at, last.name)]
+
+
+def test_a_replicas_failure_counts_until_it_is_replaced_or_its_deployment_changes():
+    failed = made(0, 10, State.FAILED, running_at=11, ended_at=20, deployment="chat")
+    earlier = made(1, 10, State.RUNNING, running_at=25, deployment="chat")
+    waiting = made(2, 20, State.QUEUED, deployment="chat")
+    crashed = made(2, 20, State.FAILED, running_at=21, ended_at=22, deployment="chat")
+    replaced = made(2, 20, State.RUNNING, running_at=21, deployment="chat")
+    anothers = made(2, 20, State.RUNNING, running_at=21, deployment="other")
+
+    def counts(*others, name="chat", **facts) -> bool:
+        record = {"name": name, "needs_operator": False, "released_at": 5, "updated_at": 5} | facts
+        index = api_over([failed, *others]).starts
+        starts = [(start.name, index.summary(start.name)) for start in (failed, *others)]
+        kept = dict(filter(None, without_failures_made_good(starts, {name: SimpleNamespace(**record)})))
+        assert {start.name for start in others if not start.ended_at} <= kept.keys()
+        return failed.name in kept
+
+    assert all(counts(other) for other in (earlier, waiting, crashed, anothers))
+    assert counts(needs_operator=True, updated_at=30)
+    assert not counts(needs_operator=True, updated_at=30, released_at=30)
+    assert not (counts(replaced) or counts(updated_at=30) or counts(name="other"))
 
 
 async def test_an_old_server_that_is_lost_now_is_a_recent_failure():

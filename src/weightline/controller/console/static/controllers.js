@@ -1,5 +1,7 @@
 // Calls to the API: on this page's own controller, or on another while that one is away.
 
+// A proxy may serve the controller under a path.
+const HOME = new URL("..", import.meta.url).href.slice(0, -1);
 const TOKEN_KEY = "weightline.token";
 const SHORTEST_TIMEOUT_MS = 3000;
 const LONGEST_TIMEOUT_MS = 12000;
@@ -10,14 +12,14 @@ export class SignInNeeded extends Error {}
 export class Refused extends Error {}
 
 let known = [];
-let current = location.origin;
+let current = HOME;
 let tryingHome = false;
 let timeoutMs = SHORTEST_TIMEOUT_MS;
 
 export const signedIn = () => sessionStorage.getItem(TOKEN_KEY) !== null;
 export const keepToken = (token) => sessionStorage.setItem(TOKEN_KEY, token.trim());
 export const dropToken = () => sessionStorage.removeItem(TOKEN_KEY);
-export const others = () => known.filter(({ origin }) => origin !== location.origin);
+export const others = () => known.filter(({ origin }) => origin !== HOME);
 export const asked = () => current;
 export const standIn = () => others().find(({ origin }) => origin === current);
 
@@ -42,24 +44,24 @@ export async function get(path, origin = current, withinMs = LONGEST_TIMEOUT_MS)
 async function tryHome() {
   if (tryingHome) return;
   tryingHome = true;
-  const isBack = await get("/v1/cluster", location.origin, SHORTEST_TIMEOUT_MS).catch(() => false);
+  const isBack = await get("/v1/cluster", HOME, SHORTEST_TIMEOUT_MS).catch(() => false);
   tryingHome = false;
-  if (isBack) current = location.origin;
+  if (isBack) current = HOME;
 }
 
 // Tries each controller in turn, and stays with the first that answers.
 export async function getFromAny(path) {
   // Behind a proxy or a tunnel the controllers' own addresses may lead elsewhere, so they get no token.
-  const direct = known.some(({ origin }) => origin === location.origin);
+  const direct = known.some(({ origin }) => origin === HOME);
   const problems = [];
-  for (const origin of new Set([current, location.origin, ...(direct ? known.map((each) => each.origin) : [])])) {
+  for (const origin of new Set([current, HOME, ...(direct ? known.map((each) => each.origin) : [])])) {
     try {
       const began = performance.now();
       const body = await get(path, origin, timeoutMs);
       timeoutMs = Math.max(SHORTEST_TIMEOUT_MS, 2 * Math.ceil(performance.now() - began));
       // Unless this call had to move on, `tryHome` may have chosen meanwhile.
       if (problems.length) current = origin;
-      if (current !== location.origin) tryHome();
+      if (current !== HOME) tryHome();
       return body;
     } catch (error) {
       if (error instanceof SignInNeeded || error instanceof Refused) throw error;

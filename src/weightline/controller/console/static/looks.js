@@ -14,7 +14,7 @@ function activity(machine) {
   if (machine.in_doubt) return full("trouble");
   if (machine.work.length) return working(machine.work[0]);
   if (machine.state !== "ready") return full(OUT_OF_SERVICE[machine.state]);
-  if (machine.waiting) return full("starting");
+  if (machine.waiting || machine.reloading) return full("starting");
   return full(machine.running ? "running" : machine.has_others ? "other" : "idle");
 }
 
@@ -51,7 +51,7 @@ function choose(mode, focus, team) {
       lookOf: ({ used_bytes, disk_bytes }) => ({ colour: "copy", level: used_bytes / disk_bytes }),
     };
   }
-  const steps = [["fetching", "Fetching"], ["starting", "Verifying or starting"], ["running", "Serving"]];
+  const steps = [["fetching", "Fetching"], ["starting", "Verifying, starting or reloading"], ["running", "Serving"]];
   return focus
     ? { legend: [...steps, ["copy", "Has a copy"], ["other", "Serving others"], ...troubles], lookOf: versionActivity(focus) }
     : { legend: [["idle", "Idle"], ...steps, ...(team ? [["other", "Used by others"]] : []), ...troubles], lookOf: activity };

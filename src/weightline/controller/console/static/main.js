@@ -150,7 +150,7 @@ function showWaits(fresh, problem) {
   waits = fresh;
   for (const part of ["figures", "chart", "sources", "reasons"]) show(byId(part), fresh ? starts[part](fresh) : []);
   if (problem) failIn("chart")(problem);
-  if (snapshot) show(byId("totals"), panels.totals(snapshot.machines, rates, waits));
+  if (snapshot) show(byId("totals"), panels.totals(snapshot, rates, waits));
 }
 
 function showSites({ items }) {
@@ -174,7 +174,8 @@ function machineSought() {
 function render() {
   if (!snapshot) return;
   const { machines, focus, detail } = snapshot;
-  show(byId("totals"), panels.totals(machines, rates, waits));
+  show(byId("totals"), panels.totals(snapshot, rates, waits));
+  show(byId("site"), snapshot.site ? [el("span.pill", `Site ${snapshot.site}`)] : []);
   show(byId("team"), snapshot.team ? [el("span.pill", `Team ${snapshot.team}`)] : []);
   show(byId("scope"), snapshot.site && chosen.view === "sites" ? [el("span", `These figures are for this site, ${snapshot.site}, alone.`)] : []);
   if (chosen.view !== "fleet") return;

@@ -78,7 +78,9 @@ export class FleetMap {
 
   // `lookOf(machine)` gives { colour, level, faded, sources }. Levels glide to their new value over `glideMs`.
   show(machines, lookOf, glideMs) {
-    const { clientWidth: width, clientHeight: height } = this.#canvas.parentNode;
+    const frame = this.#canvas.parentNode;
+    // On a narrow screen the frame is as high as the map, up to a limit.
+    const [width, height] = [frame.clientWidth, parseFloat(getComputedStyle(frame).maxHeight) || frame.clientHeight];
     if (!width) return;
     const key = JSON.stringify([width, height, devicePixelRatio, machines.map((m) => `${m.rack} ${m.name}`)]);
     if (key !== this.#layoutKey) {

@@ -31,7 +31,7 @@ export function catalog({ leader, controllers }) {
 export const transferRate = (machines) =>
   sum(machines, ({ work }) => sum(work, (one) => (one.phase === "fetching" && !one.base ? one.bytes_per_s : 0)));
 
-export function totals(machines, rates, waits) {
+export function totals({ machines, further_members = 0 }, rates, waits) {
   // As in `weightline status`, only dead machines are left out, and only ready ones have free GPUs.
   const alive = machines.filter(({ state }) => state !== "dead");
   const all = (key, among = alive) => sum(among, (machine) => machine[key]);
@@ -39,7 +39,7 @@ export function totals(machines, rates, waits) {
   const parts = (label, figure, note, chart) => [dim(label), el(".figure", figure), el("span.note.dim", note), chart];
   const tile = (...given) => el(".card", ...parts(...given));
   const unready = ["silent", "dead", "set aside", "cordoned", "draining"].map((state) => inState(state) && `${count(inState(state))} ${state}`);
-  const [running, doubted, waiting] = ["running", "in_doubt", "waiting"].map((key) => all(key, machines));
+  const [running, doubted, waiting, reloading] = ["running", "in_doubt", "waiting", "reloading"].map((key) => all(key, machines));
   const busy = all("gpus") - all("free_gpus");
   const unavailable = all("free_gpus") - all("free_gpus", machines.filter(offersGpus));
   const peak = Math.max(1, ...rates);
@@ -55,12 +55,14 @@ export function totals(machines, rates, waits) {
     tile("Machines ready", count(inState("ready")), phrases(`of ${count(machines.length)}`, ...unready),
       bar(machines.length, [inState("ready"), "running"], [inState("cordoned", "draining"), "held"],
         [inState("set aside"), "aside"], [inState("silent", "dead"), "trouble"])),
-    tile("Servers running", count(running), phrases(waiting && `${count(waiting)} on the way`, doubted && `${count(doubted)} not answering`),
-      bar(running + waiting + doubted, [running, "running"], [waiting, "fetching"], [doubted, "trouble"])),
+    tile("Servers running", count(running),
+      phrases(further_members && `in ${plural(running - further_members, "replica")}`, waiting && `${count(waiting)} on the way`,
+        reloading && `${count(reloading)} reloading`, doubted && `${count(doubted)} not answering`),
+      bar(running + waiting + reloading + doubted, [running, "running"], [waiting, "fetching"], [reloading, "starting"], [doubted, "trouble"])),
     tile("GPUs in use", percent(busy, all("gpus")), phrases(`${count(busy)} of ${count(all("gpus"))}`, unavailable && `${count(unavailable)} more unavailable`),
       bar(all("gpus"), [busy, "running"], [unavailable, "held"])),
     tile("Disks", percent(all("used_bytes"), all("disk_bytes")),
-      `${bytes(all("used_bytes"))} in ${plural(all("copies"), "copy", "copies")}`,
+      `${bytes(all("used_bytes"))} in ${plural(all("copies"), "copy", "copies")}${all("fetches") ? ` and ${plural(all("fetches"), "fetch", "fetches")}` : ""}`,
       bar(all("disk_bytes"), [all("used_bytes"), "copy"])),
     tile("Transfers", `${bytes(rates.at(-1))}/s`, "", history),
   ];
@@ -68,27 +70,28 @@ export function totals(machines, rates, waits) {
 
 export function bursts(items, machines) {
   const fetches = machines.flatMap(({ name: machine, work }) => work.map((one) => ({ ...one, machine }))).filter(({ phase }) => phase === "fetching");
-  const item = ({ version, ready, in_doubt = 0, waiting, failed, progress, age_s, eta_s, reason, failure, copies = 0, fetches: coming = 0, loading = 0, further = [] }) => {
+  const item = ({ version, ready, in_doubt = 0, waiting, failed, progress, age_s, eta_s, reason, failure, copies = 0, fetches: coming = 0, loading = 0, further = [], elsewhere, for_others }) => {
     const replicas = ready + in_doubt + waiting + failed;
     const ended = replicas > 0 && !waiting;
     const work = ended ? [] : fetches.filter((one) => one.version === version || further.includes(one.version));
     const machinesWith = (test) => new Set(work.filter(test).map(({ machine }) => machine)).size;
     const rebuilding = machinesWith(({ base }) => base);
     const fromOrigin = machinesWith(({ sources }) => sources.includes("origin"));
-    const purpose = loading ? `To be loaded by ${plural(loading, "replica")}` : "Warming ahead";
+    const purpose = loading ? `To be loaded by ${plural(loading, "replica")}` : for_others ? "For others" : "Warming ahead";
     const whole = replicas || copies + coming;
     const done = ready + copies + progress;
     // Having all the bytes is not success, so a burst never shows 100% while a replica waits.
     const share = percent(waiting ? Math.min(done, 0.995 * whole) : done, whole);
     const parts = [
-      row(name(version), failed ? el("span.failure", `${count(failed)} failed`) : el("span", share)),
+      row(name(version), el("span", !ended && share, !ended && failed > 0 && " · ", failed > 0 && el("span.failure", `${count(failed)} failed`))),
       further.length > 0 && el(".row.dim", name(`with ${further.join(", ")}`)),
       bar(whole, [ready, "running"], [copies, "copy"], [progress, "fetching"], [failed, "trouble"]),
       row(
         dim(replicas ? `${count(ready)} of ${plural(replicas, "replica")} ready` : `${purpose}: ${count(copies)} of ${plural(whole, "copy", "copies")}`),
         dim(phrases(replicas && `${duration(age_s)} ${ended ? "ago" : "so far"}`, eta_s && progress >= TIMED_SHARE * (waiting || coming) && `about ${duration(eta_s)} left`))),
+      elsewhere > 0 && dim(`${plural(elsewhere, "replica waits", "replicas wait")} in other sites`),
       work.length > 0 && row(
-        dim(phrases(`${plural(machinesWith(Boolean), "machine")} fetching`, fromOrigin && `${count(fromOrigin)} from the origin`, rebuilding && `${count(rebuilding)} from a delta`)),
+        dim(phrases(`${plural(machinesWith(Boolean), "machine")} fetching${elsewhere ? " here" : ""}`, fromOrigin && `${count(fromOrigin)} from the origin`, rebuilding && `${count(rebuilding)} from a delta`)),
         dim(`${bytes(sum(work, (one) => one.bytes_per_s))}/s`)),
       reason && el("span.warning", reason.message),
       failure && el("span.failure", failure.message),
@@ -106,20 +109,19 @@ export function deployments(items) {
     el(".row.dim", name(`${alias} = ${version}`), el(ATTACHMENT_LOOKS[state] ?? "span.warning", `${state} ${count(attached)}/${count(wanted)}`)),
     reason && el("span.warning", reason.message),
   ];
-  const item = ({ deployment: { name: title, version, replicas, counts, serving, up_to_date, halted, reason, ...more }, outgoing, releases = [], attachments = [] }) => {
+  const item = ({ deployment: { name: title, version, replicas, counts, serving, up_to_date, halted, reason, ...more }, outgoing, releases = [], attachments = [], failed_attachments: failed, in_doubt: doubted }) => {
     const { canary, min_ready_s, serving_version, previous_version, priority, preemptible, reloading = 0 } = more;
     const old = serving - up_to_date;
     // Each version that has replicas is named once, with their count.
     const others = releases.slice(1).filter((each) => !(each.serving && outgoing[each.version]));
     const isNamed = (other) => outgoing[other] || others.some((each) => each.version === other);
-    const doubted = counts.running - serving - reloading;
     const coming = counts.queued + counts.placed;
     const notes = phrases(halted && "halted", more.machines > 1 && `${more.machines} machines each`, canary && `canary of ${count(canary)}`, min_ready_s > 0 && `ready after ${min_ready_s} s`, old && !canary && `${count(old)} outdated`,
       doubted && `${count(doubted)} not answering`, more.unconfirmed && `${count(more.unconfirmed)} unconfirmed`, more.attachments && plural(more.attachments, "attachment"),
       more.reload && "reloads in place", reloading && `${count(reloading)} reloading`, coming && `${count(coming)} on the way`, priority && `priority ${priority}`, preemptible && "preemptible");
     return versionLink(version, "item",
-      row(name(title), el("span", `${count(up_to_date)} / ${count(replicas)}`)),
-      bar(Math.max(replicas, counts.running + coming), [up_to_date, "running"], [old, "copy"], [coming + reloading, "fetching"], [doubted, "trouble"]),
+      row(name(title), el("span", failed > 0 && el("span.failure", `${plural(failed, "attachment")} failed · `), `${count(up_to_date)} / ${count(replicas)}`)),
+      bar(Math.max(replicas, counts.running + coming), [up_to_date, failed ? "trouble" : "running"], [old, "copy"], [coming + reloading, "fetching"], [doubted, "trouble"]),
       el(".row.dim", name(version)),
       notes ? dim(notes) : null,
       ...Object.entries(outgoing).map(([other, left]) => el(".row.dim", name(`replacing ${other}`), dim(`${count(left)} left`))),
@@ -127,6 +129,7 @@ export function deployments(items) {
       previous_version && previous_version !== serving_version && !isNamed(previous_version) && el(".row.dim", name(`previous ${previous_version}`)),
       ...others.map(earlier),
       ...attachments.flatMap(attachment),
+      more.attachments > attachments.length && dim(`and ${count(more.attachments - attachments.length)} more`),
       reason && el("span.warning", reason.message));
   };
   return orElse(items.map(item), "None. Make one with weightline scale.");
@@ -175,7 +178,7 @@ export function summary(machine) {
     el("span.warning", `${base ? "rebuilding" : phase} ${part == null ? "" : `part ${part} of `}${version}: ${percent(done_bytes, total_bytes)}`, (base || sources.length > 0) && ` from ${base || sources.join(", ")}`);
   return [
     row(name(machine.name), dim(`rack ${machine.rack} · ${machine.state}`)),
-    dim(phrases(plural(machine.running + machine.in_doubt, "server"), machine.has_others && "used by others",
+    dim(phrases(plural(machine.running + machine.reloading + machine.in_doubt, "server"), machine.reloading && `${count(machine.reloading)} reloading`, machine.has_others && "used by others",
       offersGpus(machine) ? `${machine.free_gpus} of ${plural(machine.gpus, "GPU")} free` : `${plural(machine.gpus, "GPU")}, none available`)),
     ...(machine.in_doubt ? [el("span.failure", `${plural(machine.in_doubt, "server")} not answering`)] : []),
     dim(`${plural(machine.copies, "copy", "copies")} · ${bytes(machine.used_bytes)} of ${bytes(machine.disk_bytes)}`),
