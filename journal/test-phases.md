@@ -1,15 +1,18 @@
 # The suite in phases
 
-CI took 28 minutes on 32 cores for release 0.8.0. All 7,778 tests shared eight workers, a number chosen for clusters, and each
+CI took 28 minutes on 32 cores for release 0.8.0, and 25 in a later run. All 7,778 tests shared eight workers, a number chosen for clusters, and each
 worker took whole files. A sample during such a run showed about 60% of the host idle. At other moments several simulations
 started eight processes each, beside clusters whose elections time out in 500 ms.
+
+In that later run, with other work on the host, the workers spent about 8,200 s on clusters and contracts, 2,250 s on simulations,
+425 s on the five timed fault suites and 410 s on unit tests. The phases are sized from those figures.
 
 ## Options
 
 | Option | Outcome |
 |---|---|
 | More workers in the one run | Not tried. Simulations would starve clusters more often |
-| Simulations at a low priority beside the clusters | Not tried. A lab's nodes have sessions of their own, among which Linux may share cores equally whatever their niceness. A starved simulation would also hit its time limit |
+| Simulations at a low priority beside the clusters | Not tried. Linux shares cores equally among sessions, whatever their niceness, where `sched_autogroup` is on. A starved simulation would also hit its time limit |
 | One pytest with a scheduler that weighs tests | Not tried. An xdist worker does not begin a test until it has been given the next, so it cannot be held idle |
 | One worker for each core, for all simulations | Rejected. One test takes up to 190 s of processor time, so on one core it would near its limit of 300 s |
 | Fewer garbage collections in the simulations | No gain: 45.6 s of processor time against 45.8 s, for two seeds of five scenarios. It also changed the counts of `--names` |

@@ -72,20 +72,24 @@ Stage = list[list[Phase]]
 
 def plan(cores: Sequence[int]) -> list[Stage]:
     timed = [TESTS / name for name in TIMED]
-    computed = [TESTS / "unit", TESTS / "simulation"]
-    simulations = sorted(TESTS.glob("simulation/**/test_*.py"))
-    pooled = [file for file in simulations if "simulation.running" in file.read_text()]
+    units, simulations = TESTS / "unit", TESTS / "simulation"
+    files = sorted(simulations.rglob("test_*.py"))
+    pooled = [file for file in files if "simulation.running" in file.read_text()]
     at_once = len(cores) // 4 // CORES_A_TIMED_SUITE
     apart = at_once * CORES_A_TIMED_SUITE
     few, most = cores[:apart] or cores, cores[apart:]
     on_few = [
         Phase("timed faults", timed, few, at_once or 1, BY_FILE),
-        Phase("units and models", computed, few, len(few), BY_TEST, without=pooled),
+        Phase("units", [units], few, len(few), BY_TEST),
     ]
-    # Each of these tests spreads its seeds over up to eight processes.
-    on_most = [Phase("seeds", pooled, most, (len(most) + 3) // 4, BY_TEST)]
+    on_most = [
+        # Each of these tests spreads its seeds over up to eight processes.
+        Phase("seeds", pooled, most, (len(most) + 3) // 4, BY_TEST),
+        Phase("other simulations", [simulations], most, len(most), BY_TEST, without=pooled),
+    ]
     # A cluster is a dozen processes, which mostly wait. This phase takes whatever no other does.
-    clusters = Phase("clusters", [TESTS], cores, len(cores) * 5 // 8 or 1, BY_FILE, without=computed + timed)
+    taken = [units, simulations, *timed]
+    clusters = Phase("clusters", [TESTS], cores, len(cores) * 5 // 8 or 1, BY_FILE, without=taken)
     return [[on_few, on_most] if apart else [on_few + on_most], [[clusters]]]
 
 
