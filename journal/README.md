@@ -147,7 +147,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [origin-damage](origin-damage.md) | Files that the origin has lost | |
 | [proof-before-a-purge](proof-before-a-purge.md) | What must be shown before files go for good | |
 | [witnesses-of-a-name](witnesses-of-a-name.md) | A name that the catalog and the origin have both lost | |
-| [passes-without-a-record](passes-without-a-record.md) | Ending the pass of a token that nobody knows | |
+| [passes-without-a-record](passes-without-a-record.md) | Ending the pass of a token that nobody knows | Passes [now last minutes](bugs/pass_outlives_a_revocation.md) |
+| [publishing-among-many-sites](publishing-among-many-sites.md) | Short looks at the origin, and shared writes of the register | |
 
 ## Testing
 
@@ -759,6 +760,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [publishers_link_fails_a_version_in_place](bugs/publishers_link_fails_a_version_in_place.md) | A publisher's link failed the start of another team's version |
 | [publishers_odd_object_blocks_another_teams_version](bugs/publishers_odd_object_blocks_another_teams_version.md) | An oddly named upload left another team's version unable to start |
 | [publishers_odd_object_breaks_every_purge](bugs/publishers_odd_object_breaks_every_purge.md) | An oddly named upload made every purge fail |
+| [publishes_fail_among_many_names](bugs/publishes_fail_among_many_names.md) | Concurrent publishes failed among sites with many names |
 | [purge_after_a_restore_deletes_a_serving_version](bugs/purge_after_a_restore_deletes_a_serving_version.md) | After a restore, `purge` deleted a version that an unheard machine served |
 | [purge_after_a_restore_takes_a_serving_version](bugs/purge_after_a_restore_takes_a_serving_version.md) | After a restore, a purge took a version that was serving |
 | [purge_believes_an_empty_listing](bugs/purge_believes_an_empty_listing.md) | A gateway's page let `purge` delete other versions' data |

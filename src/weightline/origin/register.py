@@ -7,6 +7,7 @@ No object is ever replaced, since not every origin can make that conditional. A 
 those that it has read, deletes those, and repeats this until each that is left has its entries.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from zlib import crc32
 
@@ -67,18 +68,17 @@ class Shelf:
 
     async def _enter(self, wanted: set[bytes], are_all: bool) -> bool:
         for _ in range(_MOST_TRIES):
-            objects = await self._read()
-            whole = [set(_entries(body)) for body in self._whole(objects)]
+            whole = self._whole(objects := await self._read())
             if not (whole or are_all):
                 return False
-            if whole and all(map(wanted.issubset, whole)):
+            if whole and all(_has(body, entry) for body in whole for entry in wanted):
                 return True
-            await self._write(wanted.union(*whole))
+            await self._write(_joined({*whole}, wanted))
             await in_parallel(self._bucket.delete, objects)
         raise self._unusable("does not keep what is written to")
 
-    async def _write(self, entries: set[bytes]) -> None:
-        key, body = f"{self._folder}/{layout.new_id()}", b"".join(sorted(entries))
+    async def _write(self, body: bytes) -> None:
+        key = f"{self._folder}/{layout.new_id()}"
         try:
             await self._bucket.put(key, content := body + self._checksum(body))
         except Gone:
@@ -119,11 +119,31 @@ def _entries(body: bytes) -> list[bytes]:
     return [body[at : at + _ENTRY_BYTES] for at in range(0, len(body), _ENTRY_BYTES)]
 
 
+def _place(body: bytes, start: bytes) -> int:
+    """Of the first entry that does not sort before those bytes. Every release has written them in order."""
+    places = range(0, len(body), _ENTRY_BYTES)
+    return _ENTRY_BYTES * bisect_left(places, start, key=lambda at: body[at : at + _ENTRY_BYTES])
+
+
+def _has(body: bytes, entry: bytes) -> bool:
+    return body.startswith(entry, _place(body, entry))
+
+
 def _contents(body: bytes, hashed_name: bytes) -> Iterator[bytes]:
-    at = -1
-    while (at := body.find(hashed_name, at + 1)) >= 0:
-        if not at % _ENTRY_BYTES:
-            yield body[at + _HASH_BYTES : at + _ENTRY_BYTES]
+    at = _place(body, hashed_name)
+    while body.startswith(hashed_name, at):
+        yield body[at + _HASH_BYTES : (at := at + _ENTRY_BYTES)]
+
+
+def _joined(bodies: set[bytes], entries: set[bytes]) -> bytes:
+    """Mostly there is one body, which is not taken apart."""
+    body = bodies.pop() if len(bodies) == 1 else b""
+    pieces, done = list[bytes](), 0
+    for entry in sorted(entries.union(*map(_entries, bodies))):
+        if not body.startswith(entry, at := _place(body, entry) if body else 0):
+            pieces += body[done:at], entry
+            done = at
+    return b"".join([*pieces, body[done:]])
 
 
 def _hash(data: bytes) -> bytes:

@@ -191,7 +191,7 @@ class CatalogState:
     def news_in(self, fact: Fact) -> Fact | None:
         """What the record becomes by it, unless that is what it is already."""
         known = self.tables[type(fact)].get(fact.name)
-        return merged if (merged := fact.merged(known)) != known else None
+        return merged if fact != known and (merged := fact.merged(known)) != known else None
 
     def holdable(self, name: str) -> Version | None:
         """The record of a version, of a part of one, of a `Share` of several parts, or of their deltas."""

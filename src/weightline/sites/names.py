@@ -304,11 +304,13 @@ class SharedNames:
     async def _ask_origin(self, name: str) -> Finding:
         try:
             known = self._catalog.state.taken.get(name)
-            (claim, was_claimed), purged = await asyncio.gather(
-                self._origin.sure_claim_of(name), self._origin.is_purged(name)
+            (claim, was_claimed), purged, was_shown_free = await asyncio.gather(
+                self._origin.sure_claim_of(name),
+                self._origin.is_purged(name),
+                asyncio.sleep(0, False) if known else self.consult_register(name),
             )
             if claim is None or not await self._is_saved(claim):
-                is_shown_free = await self.consult_register(name)
+                is_shown_free = (was_shown_free and not claim) or await self.consult_register(name)
                 return Finding(is_free=True, was_claimed=was_claimed or not is_shown_free)
             # A cluster outside the fleet purges without asking, so it must be able to see this one first.
             # It may have a member's name, but it has told the fleet of no save.

@@ -23,6 +23,9 @@ if TYPE_CHECKING:
     from weightline.publish.publisher import Publisher
     from weightline.publish.upload import PublishProgress
 
+_SAVE_HEDGE_S = 3.0
+"""Among sites a publish's calls take many round trips, and a second controller would repeat them all."""
+
 
 class PublishOptions(TypedDict, total=False):
     """The options of `weightline publish`."""
@@ -158,7 +161,8 @@ class VersionCalls(Caller):
         )
         path = f"/v1/versions/{segment(version)}"
         # The controller checks every file at the origin first.
-        return self.call("PUT", path, views.VersionView, body, timeout_s=self._timeout_s + len(listed) / 20)
+        timeout_s = self._timeout_s + len(listed) / 20
+        return self.call("PUT", path, views.VersionView, body, timeout_s=timeout_s, hedge_s=_SAVE_HEDGE_S)
 
     def warm(
         self, version: str, copies: int, *, keep: bool = False, labels: Mapping[str, str] | None = None
@@ -255,9 +259,8 @@ class VersionCalls(Caller):
         stated = {TERMS_HEADER: json.dumps(to_builtins(terms))} if terms else {}
         try:
             path = f"/v1/versions/{segment(version)}"
-            return self.call(
-                "GET", path, views.VersionView, headers={**stated, views.PUBLISHING_HEADER: "true"}
-            )
+            headers = {**stated, views.PUBLISHING_HEADER: "true"}
+            return self.call("GET", path, views.VersionView, headers=headers, hedge_s=_SAVE_HEDGE_S)
         except WeightlineError as error:
             if error.reason.code is Code.UNKNOWN_VERSION:
                 return None

@@ -19,6 +19,7 @@ from weightline.lab.bench.replicas import PlayedReplica
 from weightline.lab.bench.runtimes import RELOADING_RUNTIME, RUNTIME
 from weightline.lab.bench.updating import PlayedDeployment
 from weightline.lab.bench.versions import Versions
+from weightline.lab.bench.widening import do_widening
 from weightline.lab.workloads.bases import bases_first
 from weightline.lab.workloads.expectations import ANSWER_WITHIN_S, Outcome, Played
 from weightline.lab.workloads.model import (
@@ -42,6 +43,7 @@ from weightline.records.views import StartView
 T = TypeVar("T")
 
 _MOST_IN_FLIGHT = 1024
+_SMALL_BYTES = 8 * 10**6
 _RETRY_FOR_S = 330.0
 _TICK_S = 0.02
 _SETTLE_S = 1.0
@@ -116,9 +118,15 @@ class Player:
     def publish_at_outset(self) -> None:
         workload, (home, *_) = self._workload, self._clients
         models = bases_first(workload.published_at_outset())
+
+        def publish(model: Model) -> None:
+            self._publish(home, model.version, model, self._insist)
+
         # A base must be saved before its successor.
-        with ThreadPoolExecutor(1 if self._versions.bases else 4) as pool:
-            list(pool.map(lambda model: self._publish(home, model.version, model, self._insist), models))
+        width, small_bytes = (1, -1) if self._versions.bases else (4, _SMALL_BYTES)
+        with ThreadPoolExecutor(width) as pool:
+            list(pool.map(publish, (model for model in models if model.bytes > small_bytes)))
+        do_widening(publish, (model for model in models if model.bytes <= small_bytes))
         # A site whose disks hold a version has used it before. Any other imports it within its first wait.
         used = {
             (site.name, version)
