@@ -55,6 +55,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [sites-on-real-machines](sites-on-real-machines.md) | Eight sites on separate kernels, with loss, cuts and power cuts | |
 | [first-hop](first-hop.md) | Why the origin's readers held up their trees | Its throttle, by origin-reader |
 | [origin-reader](origin-reader.md) | Reading distant object storage | |
+| [throttling](throttling.md) | Sharing a store that refuses requests | |
 | [slow-sources](slow-sources.md) | Leaving a source that trickles or cannot be reached | |
 | [codec](codec.md) | Packing floating-point weights | |
 | [delta-codec](delta-codec.md) | Coding a release against the one before, and what that adds to publishing | |
@@ -993,6 +994,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [slow_clock_ages_a_republished_tag](bugs/slow_clock_ages_a_republished_tag.md) | A slow clock made a rule purge the newest tag |
 | [slow_clock_finishes_part_of_a_call](bugs/slow_clock_finishes_part_of_a_call.md) | A client with a slow clock finished only part of a large call |
 | [slow_clock_lets_a_purge_through_after_a_restore](bugs/slow_clock_lets_a_purge_through_after_a_restore.md) | After a restore by a slow clock, a purge deleted a serving version |
+| [slow_completion_fails_a_publish](bugs/slow_completion_fails_a_publish.md) | A bucket that was slow or failed to join an upload's parts ended the publish |
 | [slow_controller_is_blamed_on_the_origin](bugs/slow_controller_is_blamed_on_the_origin.md) | A slow controller had a well origin called unavailable |
 | [slow_daemon_leaves_a_dead_server_listed](bugs/slow_daemon_leaves_a_dead_server_listed.md) | A dead server stayed listed while its daemon was slow |
 | [slow_freeing_passes_the_cap](bugs/slow_freeing_passes_the_cap.md) | The disk cap was passed, or counted wrongly |
@@ -1087,6 +1089,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [theft_steps_leave_named_tokens](bugs/theft_steps_leave_named_tokens.md) | The steps after a theft left a named admin token working |
 | [threads_publishing_in_place_crash](bugs/threads_publishing_in_place_crash.md) | Threads that shared a client crashed, and so did `wait` after `forget` |
 | [three_broken_machines_roll_back](bugs/three_broken_machines_roll_back.md) | Broken machines still got a good release rolled back |
+| [throttled_origin_ends_whole_batches](bugs/throttled_origin_ends_whole_batches.md) | A throttled bucket failed saves and evictions, and fetches read it many times over |
 | [timed_out_scale_undoes_later_one](bugs/timed_out_scale_undoes_later_one.md) | A call that had timed out undid a later, acknowledged one |
 | [token_is_logged_with_a_bad_header](bugs/token_is_logged_with_a_bad_header.md) | A token with a Windows line end was logged |
 | [token_of_a_fast_clock_outlasts_its_revocation](bugs/token_of_a_fast_clock_outlasts_its_revocation.md) | A token that was made under a fast clock outlasted its revocation |

@@ -1,7 +1,9 @@
 """Object storage as a node or a publisher sees it. The stand-in speaks S3, so there is one code path."""
 
 import asyncio
+import math
 import os
+import random
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
@@ -16,26 +18,30 @@ from weightline.common.config import OriginAccess, is_loopback
 from weightline.common.waiting import within
 from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.tokens import tokens_in
-from weightline.origin.errors import Gone as Gone
 from weightline.origin.errors import (
+    Away,
+    Busy,
     InArchive,
     Passing,
-    TooSlow,
+    Silent,
     cause_of,
     failed_url,
     is_archived,
+    is_of_a_part,
     is_panic,
     kind_of,
     timed_out,
 )
+from weightline.origin.errors import Gone as Gone
 from weightline.origin.hedging import Hedger
 from weightline.origin.providers import Provider
 from weightline.origin.proxies import DIRECT, proxy_options
+from weightline.origin.request_limit import RequestLimit
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import NO_ORIGIN
 
 if TYPE_CHECKING:
-    from obstore import GetOptions, GetResult, ObjectMeta
+    from obstore import GetOptions, GetResult, ListStream, ObjectMeta
     from obstore.store import ObjectStore
 
 T = TypeVar("T")
@@ -59,7 +65,14 @@ _CONNECT_S = 20.0
 """Includes the look-up of the name, which takes up to 10 s while a name server is down."""
 _PATIENT_S = 300.0
 """The limit on silence covers the look-up too, so after a timeout a node raises it for this long."""
-_ATTEMPTS = 4
+_NODE_PATIENCE_S = 2.0
+_ATTEMPTS, _BUSY_ATTEMPTS, _CLIENT_ATTEMPTS = 4, 20, 200
+"""The second is for a store that asks for fewer requests. With the third, a client's time limit decides."""
+_USUAL_PART_BYTES = 8 * 1024 * 1024
+"""Only a very large file has larger parts."""
+_LARGE_UPLOAD_PATIENCE_S = 280.0
+"""How long such a part is sent again. obstore does not sign it afresh, and a signature lasts five minutes."""
+_SLOWEST_JOIN_BYTES_PER_S = 100e6
 _LONGEST_PAUSE_S = 3.0
 
 
@@ -67,7 +80,8 @@ class Bucket:
     """Requests to one bucket.
 
     On a node, which passes its network, they fail within seconds so that it can try elsewhere. For a
-    client they wait the trouble out.
+    client they wait the trouble out. If the bucket asks for fewer requests, all of them slow down, and
+    each is sent again for as long as others are served.
     """
 
     def __init__(
@@ -91,6 +105,8 @@ class Bucket:
         """Any thread may replace it, for the requests that begin later."""
         self._trouble = trouble
         self._store: ObjectStore | None = None
+        self._part_stores: dict[int, ObjectStore] = {}
+        self.limit = RequestLimit()
         self._hedger = Hedger(margin=1.25, least_s=0.1, first_guess_s=0.1)
         self._opened_patient = False
         self._patient_until = 0.0
@@ -127,9 +143,9 @@ class Bucket:
         self, request: Callable[[], Awaitable[T]], reply_bytes: int = 0, object_bytes: int = 0
     ) -> T:
         """For a request that changes nothing. A node repeats it if it is late."""
-        return await (
-            request() if self._network is None else self._hedger.first(request, reply_bytes, object_bytes)
-        )
+        if self._network is None or self.limit.is_scarce:
+            return await request()
+        return await self._hedger.first(request, reply_bytes, object_bytes)
 
     async def get(self, key: str) -> bytes:
         async def get() -> bytes:
@@ -165,40 +181,51 @@ class Bucket:
 
         Pieces show progress, but are copied under the interpreter lock. `at_once` gives one, with no copy.
         """
-        options: GetOptions = {"range": (offset, offset + length)}
+        end, breaks = offset + length, 0
+        piece_bytes = min(max(length // 128, _PIECE_BYTES[0]), _PIECE_BYTES[1])
+        while True:
+            reply = await self._open_range(key, offset, end, size, version)
+            on_head()
+            try:
+                with self._errors():
+                    async for piece in _whole(reply) if at_once else reply.stream(piece_bytes):
+                        await self._route()
+                        if (offset := offset + len(piece)) > end:
+                            break
+                        yield piece
+                break
+            except (Passing, Away) as error:
+                # The caller would give up every range that it has asked for behind this one.
+                breaks += 1
+                if breaks == _ATTEMPTS or offset == end or isinstance(error, Silent):
+                    raise
+        if offset != end:
+            raise WeightlineError(
+                self._trouble, f"{self.access.url} sent another range than the one asked for"
+            )
+
+    async def _open_range(
+        self, key: str, start: int, end: int, size: int, version: str | None
+    ) -> "GetResult":
+        options: GetOptions = {"range": (start, end)}
         if version:
             options["version"] = version
         try:
-            with self._errors():
-                reply = await self._request(key, options, size)
+            reply = await self._call(lambda: self._request(key, options, size), is_timed=False)
         except WeightlineError as error:
             if "416 Range Not Satisfiable" in str(error):
                 raise Gone("was cut short") from None
             raise
         if reply.meta["size"] != size:
             raise Gone(f"has {reply.meta['size']} bytes instead of {size}")
-        on_head()
-        piece_bytes = min(max(length // 128, _PIECE_BYTES[0]), _PIECE_BYTES[1])
-        with self._errors():
-            async for piece in _whole(reply) if at_once else reply.stream(piece_bytes):
-                await self._route()
-                length -= len(piece)
-                if length < 0:
-                    break
-                yield piece
-        if length:
-            raise WeightlineError(
-                self._trouble, f"{self.access.url} sent another range than the one asked for"
-            )
+        return reply
 
     async def check_size(self, key: str, size: int, version: str | None = None) -> None:
         """Raises Gone unless it serves an object of that size. HEAD would pass an archived one."""
-
-        async def fetch_a_byte() -> None:
-            async for _ in self.stream(key, 0, 1, size, version, at_once=True):
-                pass
-
-        await self._call(fetch_a_byte)
+        with self._errors():
+            async with asyncio.timeout(2 * _call_s()):
+                async for _ in self.stream(key, 0, 1, size, version, at_once=True):
+                    pass
 
     async def pages(
         self, folder: str, after: str | None = None, keys: int = 0
@@ -208,12 +235,23 @@ class Bucket:
         They may end early with no error, so only origin/listing.py can show that a key is absent.
         It asks the server for more until a page has so many `keys`.
         """
-        with self._errors():
-            pages = (await self._open()).list(
-                folder, offset=after, chunk_size=min(keys or PAGE_KEYS, PAGE_KEYS)
+        keys = min(keys or PAGE_KEYS, PAGE_KEYS)
+        sound: list[ListStream[Sequence[ObjectMeta]]] = []
+
+        async def next_page() -> Sequence["ObjectMeta"]:
+            """A listing that has failed is of no more use, so another begins after its last key."""
+            listing = (
+                sound.pop() if sound else (await self._open()).list(folder, offset=after, chunk_size=keys)
             )
-            while page := await within(_uncancelled(anext(pages, None)), _call_s()):
-                yield page
+            page = await _uncancelled(anext(listing, None))
+            sound.append(listing)
+            return page or ()
+
+        while page := await self._call(next_page):
+            yield page
+            if len(page) < keys:
+                return
+            after = max(after or "", page[-1]["path"])
 
     async def sizes(self, folder: str) -> dict[str, int]:
         return {meta["path"]: meta["size"] async for page in self.pages(folder) for meta in page}
@@ -226,18 +264,26 @@ class Bucket:
 
     async def put_parts(self, key: str, parts: AsyncIterator[Buffer], part_bytes: int, width: int) -> None:
         """Leaves no parts behind if `parts` raises or the caller is cancelled."""
-        cancelled = False
+        cancelled, sent_bytes, is_all_sent = False, 0, False
 
         async def until_cancelled() -> AsyncIterator[Buffer]:
+            nonlocal sent_bytes, is_all_sent
             async for part in parts:
                 if cancelled:
                     raise InterruptedError
+                sent_bytes += len(part)
                 yield part
+            is_all_sent = True
 
-        with self._errors(uploading=True):
-            store = await self._open_to_write()
+        with _as_passing(), self._errors(uploading=True):
+            await self._open_to_write()
+            scale = max(part_bytes // _USUAL_PART_BYTES, 1)
+            if scale not in self._part_stores:
+                self._part_stores[scale] = self._connect(self.access.options, scale)
             upload = asyncio.ensure_future(
-                store.put_async(key, until_cancelled(), chunk_size=part_bytes, max_concurrency=width)
+                self._part_stores[scale].put_async(
+                    key, until_cancelled(), chunk_size=part_bytes, max_concurrency=width
+                )
             )
             try:
                 await asyncio.shield(upload)
@@ -247,6 +293,24 @@ class Bucket:
                 with suppress(Exception):
                     await within(upload, _NODE_SILENCE_S)
                 raise
+            except Exception as error:
+                if not (is_all_sent and await self._was_joined(key, sent_bytes, error)):
+                    raise
+
+    async def _was_joined(self, key: str, size: int, error: Exception) -> bool:
+        """A store may be silent for minutes while it joins the parts, and refuses to do it a second time."""
+        if is_of_a_part(error):
+            return False
+        join_s = 10 * _CLIENT_SILENCE_S + size / _SLOWEST_JOIN_BYTES_PER_S
+        give_up_at = time.monotonic() + (join_s if timed_out(error) else 0.0)
+        with suppress(WeightlineError):
+            while True:
+                with suppress(Gone):
+                    return (await self.head(key))["size"] == size
+                if time.monotonic() > give_up_at:
+                    break
+                await asyncio.sleep(_CLIENT_SILENCE_S / 10)
+        return False
 
     async def create(self, key: str, data: Buffer) -> bool:
         """False if the key is taken."""
@@ -260,8 +324,8 @@ class Bucket:
                 return False
             return True
 
-        # obstore does not repeat a conditional write that timed out. Our callers can bear a repeat.
-        return await self._call(create, uploading=True, again_on=(Passing, TooSlow))
+        # A write that is sent again may find its own first try. Our callers can bear that.
+        return await self._call(create, uploading=True)
 
     async def delete(self, key: str) -> None:
         async def delete() -> None:
@@ -279,7 +343,7 @@ class Bucket:
 
         async def sign(settings: dict[str, str]) -> str:
             self._authorities = self._read_authorities()
-            store: Any = self._connect(provider.options_with(settings))
+            store: Any = self._connect(provider.options_with(settings), 1)
             return str(await import_module("obstore").sign_async(store, method, "", timedelta(hours=1)))
 
         with self._errors():
@@ -291,24 +355,37 @@ class Bucket:
             return await sign({"endpoint": f"{url}&x-id=", "virtual_hosted_style_request": "true"})
 
     async def _call(
-        self,
-        call: Callable[[], Awaitable[T]],
-        uploading: bool = False,
-        again_on: tuple[type[WeightlineError], ...] = (Passing,),
+        self, call: Callable[[], Awaitable[T]], uploading: bool = False, is_timed: bool = True
     ) -> T:
-        """A request with a short reply, which a server that only trickles cannot hold for long."""
-        give_up_at = time.monotonic() + (_CLIENT_SILENCE_S * 1.5 if self._network is None else 2.0)
-        attempt = 0
+        """One request, sent again while that is of use. A server that trickles cannot hold a timed one."""
+        attempt, began_at = 0, math.inf
         while True:
-            attempt += 1
+            sent_at = await self.limit.turn()
+            attempt, began_at = attempt + 1, min(began_at, sent_at)
             try:
                 with self._errors(uploading):
-                    async with asyncio.timeout(_call_s()):
-                        return await call()
-            except again_on:
-                if attempt == _ATTEMPTS or time.monotonic() > give_up_at:
+                    async with asyncio.timeout(_call_s() if is_timed else None):
+                        answer = await call()
+            except Gone:
+                self.limit.note_served()
+                raise
+            except (Passing, Away) as error:
+                if isinstance(error, Busy):
+                    self.limit.note_refused(sent_at)
+                if not self._may_repeat(error, attempt, began_at):
                     raise
-            await asyncio.sleep(0.1 * 2**attempt)
+            else:
+                self.limit.note_served()
+                return answer
+            await asyncio.sleep(min(0.05 * 2**attempt, _LONGEST_PAUSE_S) * random.uniform(0.5, 1.5))
+
+    def _may_repeat(self, error: Passing | Away, attempt: int, began_at: float) -> bool:
+        is_busy, is_node = isinstance(error, Busy), self._network is not None
+        most = (_BUSY_ATTEMPTS if is_busy else _ATTEMPTS) if is_node else _CLIENT_ATTEMPTS
+        most = _ATTEMPTS if isinstance(error, Passing) else most
+        since = max(began_at, self.limit.served_at) if is_busy else began_at
+        patience_s = _NODE_PATIENCE_S if is_node else _CLIENT_SILENCE_S * 1.5
+        return attempt < most and time.monotonic() < since + patience_s
 
     async def _request(self, key: str, options: "GetOptions", object_bytes: int = 0) -> "GetResult":
         store = await self._open()
@@ -353,7 +430,7 @@ class Bucket:
         ):
             self._opened_patient = patient
             self._token, self._authorities = self._read_token(), self._read_authorities()
-            self._store = self._connect(self.access.options)
+            self._store, self._part_stores = self._connect(self.access.options), {}
         return self._store
 
     async def _open_to_write(self) -> "ObjectStore":
@@ -369,15 +446,20 @@ class Bucket:
     def _read_authorities(self) -> bytes | None:
         return Path(self.access.ca_file).read_bytes() if self.access.ca_file else None
 
-    def _connect(self, settings: Mapping[str, str]) -> "ObjectStore":
+    def _connect(self, settings: Mapping[str, str], part_scale: int = 0) -> "ObjectStore":
+        """obstore repeats requests only for an upload in parts, whose size is `part_scale` times the usual.
+
+        It would hide a store's refusals from the limit, but gives no other way to send one part again.
+        """
         _load_library()
         from obstore.store import S3Store, from_url
 
         node = self._network is not None
         retries: Any = {
-            # For a client, so many that its time limit decides.
-            "max_retries": 2 if node else 1_000,
-            "retry_timeout": timedelta(seconds=2 if node else _CLIENT_SILENCE_S * 1.5),
+            "max_retries": _CLIENT_ATTEMPTS if part_scale else 0,
+            "retry_timeout": timedelta(
+                seconds=_LARGE_UPLOAD_PATIENCE_S if part_scale > 1 else _CLIENT_SILENCE_S * 1.5
+            ),
             "backoff": {
                 "init_backoff": timedelta(seconds=0.1),
                 "max_backoff": timedelta(seconds=_LONGEST_PAUSE_S),
@@ -385,10 +467,11 @@ class Bucket:
             },
         }
         node_silence_s = _CONNECT_S if self._opened_patient else _NODE_SILENCE_S
+        silence_s = _CLIENT_SILENCE_S * part_scale or (node_silence_s if node else _CLIENT_SILENCE_S)
         client: Any = {
-            "read_timeout": timedelta(seconds=node_silence_s if node else _CLIENT_SILENCE_S),
+            "read_timeout": timedelta(seconds=silence_s),
             "connect_timeout": timedelta(seconds=_CONNECT_S),
-            "timeout": timedelta(days=1) if node else timedelta(minutes=10),
+            "timeout": timedelta(days=1) if node else timedelta(minutes=10 * max(part_scale, 1)),
             "pool_idle_timeout": timedelta(seconds=IDLE_S),
         }
         if self._authorities is not None:
@@ -475,7 +558,8 @@ class Bucket:
                 message = (
                     f"cannot get credentials for {self.access.url} from their service: {cause_of(error)}"
                 )
-                raise WeightlineError(self._trouble, message) from None
+                is_away = issubclass(kind_of(error, False), Away)
+                raise (Away if is_away else WeightlineError)(self._trouble, message) from None
             raise kind_of(error, uploading)(
                 self._trouble, f"cannot use {self.access.url}: {cause_of(error)}"
             ) from None
@@ -487,8 +571,17 @@ class Bucket:
             raise Passing(self._trouble, f"cannot use {self.access.url}: its client failed") from None
 
 
+@contextmanager
+def _as_passing() -> Iterator[None]:
+    """For an answer to a part that obstore does not repeat. Only the caller can send the file again."""
+    try:
+        yield
+    except Busy as error:
+        raise Passing.of(error.reason) from None
+
+
 def _call_s() -> float:
-    """Long enough for obstore to meet silence once and try again."""
+    """Well over the limit on silence, so it ends only a reply that trickles."""
     return _CLIENT_SILENCE_S * 2.2
 
 

@@ -6,8 +6,15 @@ from weightline.records.reasons import WeightlineError
 
 _PASSING_CODES = re.compile(
     r"<Code>(RequestTimeout|IncompleteBody|BadDigest|XAmzContentSHA256Mismatch|OperationAborted"
-    r"|ConditionalRequestConflict|InternalError|SlowDown)</Code>"
+    r"|ConditionalRequestConflict|InternalError)</Code>"
 )
+_BUSY = re.compile(
+    r"status code: (429|503) |(<Code>|code: )"
+    r"(SlowDown|(KMS\.)?Throttling(Exception)?|RequestLimitExceeded|RequestThrottled|TooManyRequests)\b"
+)
+_AWAY = re.compile(r"status code: (408|5\d\d) |kind: (Connect|Request|Interrupted)\b")
+_FAILED_UNDER_200 = "Got invalid multipart response"
+"""S3 can fail to join an upload's parts after it has sent its status."""
 _WRONG_REGION = re.compile(
     r"status code: 30[17] |PermanentRedirect|IllegalLocationConstraint|configured region|region '.*' is wrong"
 )
@@ -22,10 +29,22 @@ class InArchive(Gone):
 
 
 class Passing(WeightlineError):
-    """The same request may well succeed, but obstore does not send it again."""
+    """The same request may well succeed, so it is sent a few times more."""
 
 
-class TooSlow(WeightlineError):
+class Away(WeightlineError):
+    """The store cannot be reached or has failed, so the request is sent again for a time."""
+
+
+class Busy(Away):
+    """The store asks for fewer requests."""
+
+
+class Silent(Away):
+    """No answer came in time."""
+
+
+class TooSlow(Silent):
     """An upload took too long each time that it was sent."""
 
 
@@ -50,11 +69,16 @@ def kind_of(error: Exception, uploading: bool) -> type[WeightlineError]:
     if "<Code>AccessDenied</Code>" in text:
         return Denied
     if timed_out(error):
-        return TooSlow if uploading else WeightlineError
+        return TooSlow if uploading else Silent
     if "<Code>InvalidBlockList</Code>" in text:
         return Passing  # Azure's answer when obstore repeats an upload's last request, whose reply was lost.
-    retried = re.search(r"after \d+ retries", text)
-    if not retried and (_PASSING_CODES.search(text) or re.search(r"kind: (Body|Decode|Interrupted)", text)):
+    if re.search(r"after \d+ retries", text):
+        return WeightlineError
+    if _BUSY.search(text):
+        return Busy
+    if _AWAY.search(text):
+        return Away
+    if _PASSING_CODES.search(text) or _FAILED_UNDER_200 in text or re.search(r"kind: (Body|Decode)", text):
         return Passing
     return WeightlineError
 
@@ -84,6 +108,11 @@ def cause_of(error: Exception) -> str:
     if certificate := re.search(r"InvalidCertificate\(\s*(\w+)", detail):
         return f"its certificate was refused ({certificate[1]})"
     return re.sub(r"\?\S+", "", " ".join(summary.split()))[:300]
+
+
+def is_of_a_part(error: Exception) -> bool:
+    """Whether an upload failed at one of its parts, and so before they could be joined."""
+    return bool(re.search(r"partNumber=|comp=block&", failed_url(error) or ""))
 
 
 def right_named_in(denial: Denied) -> str | None:

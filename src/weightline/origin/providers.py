@@ -54,13 +54,15 @@ class Provider:
 
     @property
     def whereabouts(self) -> dict[str, str]:
-        """Where the bucket is, as far as its URL does not say. Never a credential."""
+        """Where the bucket is, as far as its URL does not say, and who pays. Never a credential."""
         found = {name: self.setting(*spellings) for name, spellings in _SPELLINGS.items()}
         if self._prefix == "google_":
             return {"base_url": url} if (url := self.setting("base_url")) else {}
         if self._prefix == "aws_" and found["endpoint"]:
             # It says whether the endpoint is the bucket's own host.
             found[_STYLE] = str(self.flag(_STYLE)).lower()
+        if self._prefix == "aws_" and self.flag("request_payer"):
+            found["request_payer"] = "true"
         return {name: value for name, value in found.items() if value}
 
     def is_where(self, other: "Provider") -> bool:

@@ -106,6 +106,7 @@ class Storing:
                 await self._await_origin()
             except (Gone, Passing) as error:
                 if attempt < _ATTEMPTS:
+                    await asyncio.sleep(0.1 * 2**attempt)
                     continue
                 if isinstance(error, Passing):
                     raise

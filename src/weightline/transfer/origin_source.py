@@ -37,6 +37,8 @@ Longer ones would cost fewer requests, but at one connection's rate each would h
 """
 REQUESTS_PER_S = 100
 """Ranges grow to keep all stripes together near this. Each request takes many turns at the GIL."""
+SCARCE_RANGES = 2
+"""While the store refuses requests, a stripe asks for at least so many ranges, of the longest kind."""
 FIRST_READS = 32
 """The most reads that all stripes have in flight until a range has arrived or the link proves fast.
 
@@ -144,6 +146,8 @@ class OriginSource:
             # Such ranges end in batches, which inflate the peaks.
             in_flight_bytes = self._last_bytes_per_s * range_s
             self._ahead_bytes = AHEAD_RANGES * in_flight_bytes + EVEN_RANGES * self._range_bytes
+        if self._are_requests_scarce:
+            return min(max(self._ahead_bytes, SCARCE_RANGES * RANGE_BYTES), reader.share_bytes)
         if self._paced_bytes_per_s < math.inf:
             return min(
                 max(self._ahead_bytes, self._paced_bytes_per_s * min(answers_s, PEAK_S)), reader.share_bytes
@@ -205,6 +209,10 @@ class OriginSource:
         """The size of range that gives REQUESTS_PER_S, if the other stripes are as fast as this one."""
         return self._bytes_per_s * self._reader.source_count / REQUESTS_PER_S
 
+    @property
+    def _are_requests_scarce(self) -> bool:
+        return self._reader.origin.bucket.limit.is_scarce
+
     def _measure(self, read: _Read) -> None:
         """Measures the rate from all that was delivered while this read was in flight.
 
@@ -246,6 +254,7 @@ class OriginSource:
         aim_bytes = min(
             max(min(window / 8, in_time_bytes), min(self._bytes_per_request, window / 2)), RANGE_BYTES
         )
+        aim_bytes = RANGE_BYTES if self._are_requests_scarce else aim_bytes
         if (file_bytes := self._unsent[0].file.entry.bytes) <= TINY_BYTES:
             aim_bytes = max(aim_bytes, file_bytes)
         near = next(runs(self._unsent, 3 * aim_bytes))
@@ -288,7 +297,8 @@ class OriginSource:
                     await self._await_room_for_part()
                     await asyncio.sleep(self._next_request_at - time.monotonic())
                     rate = self._paced_bytes_per_s
-                    count = -(-length // max(round(length / max(rate * PART_S, LEAST_PART_BYTES)), 1))
+                    part_s = LONGEST_PAUSE_S if self._are_requests_scarce else PART_S
+                    count = -(-length // max(round(length / max(rate * part_s, LEAST_PART_BYTES)), 1))
                     began_at = max(self._next_request_at, time.monotonic() - PART_S / 2)
                     self._next_request_at = began_at + min(count / rate, LONGEST_PAUSE_S)
                     parts.append(asyncio.create_task(self._read_range(file, offset, count)))

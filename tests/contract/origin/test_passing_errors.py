@@ -13,6 +13,7 @@ from weightline.origin.http_server import Reply, Request
 from weightline.origin.server import StandIn, range_in
 from weightline.records.plans import FetchPlan
 from weightline.records.reasons import Code
+from weightline.transfer.stripe_machine import StripeMachine
 
 SIZE = 12_000_000
 DROP, WHOLE = "drop the connection", "ignore the range"
@@ -67,6 +68,20 @@ async def test_the_fetch_ends_with_the_right_bytes_and_keeps_what_it_had(rig, mo
     await (await rig.machine()).get(model, FetchPlan())
     assert not list(mischief.left)
     assert mischief.starts.count(0) == 1
+
+
+@pytest.mark.parametrize("faults", [[503] * 5, [DROP]], ids=str)
+async def test_a_fault_in_one_range_costs_no_other(rig, monkeypatch, faults):
+    monkeypatch.setattr("weightline.origin.bucket._NODE_PATIENCE_S", 60.0)
+    given_up = []
+    leave = StripeMachine._leave_origin
+    monkeypatch.setattr(
+        StripeMachine, "_leave_origin", lambda *given: (given_up.append(given), leave(*given))
+    )
+    model = await rig.publish({"w": noise(SIZE)})
+    mischief = Mischief(monkeypatch, faults)
+    await (await rig.machine()).get(model, FetchPlan())
+    assert not list(mischief.left) and not given_up
 
 
 async def test_a_lasting_refusal_is_explained_and_the_fetch_goes_on_once_it_ends(rig, monkeypatch):

@@ -336,3 +336,71 @@ async def test_only_time_ends_a_publishers_retries(bucket, monkeypatch):
     bucket.fault = be_away
     await as_origin(bucket).bucket.put("key", b"x")
     assert bucket.objects == {"key": b"x"}
+
+
+@pytest.mark.parametrize("second_answer", ["refusal", "silence"])
+async def test_a_store_that_is_slow_to_join_the_parts_gets_them_once(
+    bucket, tmp_path, monkeypatch, second_answer
+):
+    monkeypatch.setattr("weightline.origin.bucket._CLIENT_SILENCE_S", 3.0)
+    files, joining, begun = {"w": noise(20 * MIB)}, [], []
+
+    async def join_slowly(request):
+        key = request.path[1:].partition("/")[2]
+        begun.extend([key] * ("uploads" in request.query))
+        if request.method == "HEAD" and key in joining:
+            reply = bucket.get(request, key)
+            bucket.objects[key] = files["w"]
+            return reply
+        if request.method != "POST" or "uploadId" not in request.query:
+            return None
+        joining.append(key)
+        if len(joining) == 1 or second_answer == "silence":
+            await asyncio.Event().wait()
+        bucket.objects[key] = files["w"]
+        return refusal(404, "NoSuchUpload")
+
+    bucket.fault = join_slowly
+    entries = await upload(write_folder(tmp_path / "m", files), as_origin(bucket))
+    assert len(begun) == 1 and await read_all(as_origin(bucket), entries) == files
+
+
+@pytest.mark.parametrize(
+    ("request_", "answer"),
+    [
+        ("POST uploadId", (200, "ServiceUnavailable")),
+        ("PUT partNumber=2", (400, "ThrottlingException")),
+        ("PUT /files/", (400, "ThrottlingException")),
+    ],
+)
+async def test_a_passing_error_under_another_status_ends_no_publish(bucket, tmp_path, request_, answer):
+    faults, (method, part) = [refusal(*answer)], request_.split()
+
+    async def refuse_once(request):
+        if faults and request.method == method and part in request.raw_path:
+            await request.content.read()
+            return faults.pop()
+        return None
+
+    bucket.fault, files = refuse_once, {"w": noise(20 * MIB)}
+    entries = await upload(write_folder(tmp_path / "m", files), as_origin(bucket))
+    assert not faults and await read_all(as_origin(bucket), entries) == files
+
+
+async def test_nodes_pay_for_an_object_in_place_if_its_publisher_did(origin, bucket, monkeypatch):
+    async def want_payment(request):
+        return (
+            None
+            if "x-amz-request-payer" in {*request.headers, *request.query}
+            else refusal(403, "AccessDenied")
+        )
+
+    bucket.objects["m/w"], bucket.headers["x-amz-version-id"], bucket.fault = (
+        noise(2 * MIB),
+        "1",
+        want_payment,
+    )
+    monkeypatch.setenv("AWS_REQUEST_PAYER", "true")
+    entries = await upload("s3://b/m", origin.writer(), in_place=True)
+    monkeypatch.delenv("AWS_REQUEST_PAYER")
+    assert await read_all(origin.reader(), entries) == {"w": noise(2 * MIB)}
