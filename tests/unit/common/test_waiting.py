@@ -1,11 +1,11 @@
 """A task that is cancelled ends, even if what it waits for arrives in the same moment."""
 
 import asyncio
-from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
 
+from weightline.common.config import OriginAccess
 from weightline.common.waiting import within
 from weightline.origin.bucket import Bucket
 
@@ -20,13 +20,15 @@ async def test_a_wait_gives_the_result_or_times_out():
 async def test_a_listing_ends_whenever_it_is_cancelled(turns):
     async def pages(*_args, **_kwargs):
         for _ in range(100):
-            yield ["page"]
+            yield [{"path": "key"}]
 
     async def open_store():
         return SimpleNamespace(list=pages)
 
     async def list_all():
-        async for _ in Bucket.pages(SimpleNamespace(_errors=nullcontext, _open=open_store), "folder"):
+        bucket = Bucket(OriginAccess(url="http://127.0.0.1:1"))
+        bucket._open = open_store
+        async for _ in bucket.pages("folder", keys=1):
             pass
 
     listing = asyncio.create_task(list_all())
