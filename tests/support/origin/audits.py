@@ -95,7 +95,11 @@ class Fleet(Controllers):
         for version in held:
             known = self.cache.state.custody.get(version) or Custody(version, 1, ())
             others = (each for each in known.custodians if each.machine != name)
-            self.cache.write(replace(known, custodians=(*others, Custodian(name, sound=True))))
+            self.cache.write(
+                replace(
+                    known, custodians=(*others, Custodian(name, sound=True)), proving=(*known.proving, name)
+                )
+            )
 
     def _presence(self, name: str) -> Presence:
         return Presence.SILENT if self.conditions[name] == "silent" else Presence.HEARD
