@@ -20,6 +20,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [warm-copies](warm-copies.md) | The planner, and the value of a copy | |
 | [charging-the-checks](charging-the-checks.md) | Custody in the simulator, the circles that it found, and wasting less on bursts | |
 | [custody](custody.md) | Leases, and evicting with no read in front of a start | |
+| [mirrors](mirrors.md) | A second store: who knows of it, which store a fetch reads, and what a purge clears | |
 | [attachments](attachments.md) | Records for 10,000 adapters, handing them over in a roll, and what routers are told | |
 | [groups](groups.md) | What stands for a replica of several machines, and how one is replaced | |
 | [reloading-rolls](reloading-rolls.md) | Rolls that keep their processes, and the time from a publish until all serve it | |

@@ -21,6 +21,7 @@ from tests.support.simulation.in_memory import simulate_in_memory
 from tests.support.simulation.long_halts import simulate_long_halt
 from tests.support.simulation.losses import simulate_losses
 from tests.support.simulation.memberships import simulate_memberships
+from tests.support.simulation.mirrors import simulate_mirrors
 from tests.support.simulation.names import simulate_names
 from tests.support.simulation.priorities import simulate_priorities
 from tests.support.simulation.queues import simulate_queue
@@ -59,6 +60,7 @@ def main() -> None:
     for option, play, about in (
         ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
         ("--names", simulate_names, "simulate sites that save, retire and purge the same names"),
+        ("--mirrors", simulate_mirrors, "simulate the same with a mirror, while both stores lose files"),
         ("--set-back", simulate_set_back, "simulate an origin that is restored while sites are apart"),
         ("--summaries", simulate_summaries, "simulate what sites hear of each other as leaders change"),
         ("--retention", simulate_retention, "simulate a stream of releases under a rule of retain"),

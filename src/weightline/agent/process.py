@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import os
 import time
 from collections.abc import Iterator
 from contextlib import AsyncExitStack, contextmanager, suppress
@@ -133,6 +134,8 @@ class Agent:
         )
         self._transfers = Transfers(config, network, FloatCodec())
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
+        soon = asyncio.get_running_loop().call_soon_threadsafe
+        self._transfers.context.origin.on_lost = lambda sha256: soon(self._emit, events.StoreLacked(sha256))
         # An import is not held to the link's rate.
         disk = Disk(
             home, None if config.import_dirs else config.link_bytes_per_s or float("inf"), config.memory_dir
@@ -318,6 +321,7 @@ class Agent:
                 self._transfers.set_revoked(self._link.revoked, self._link.knows_revoked)
                 self._emit(events.Welcomed(message.generation, message.incarnation))
                 self._remember(message)
+                self._transfers.context.origin.follow(message.mirrors, message.first_mirror)
             case messages.ClaimRefused():
                 self._emit(events.ClaimRefused(message.uid, message.reason))
             case messages.Admitted():
@@ -333,6 +337,8 @@ class Agent:
                 self._link.send(messages.Answer(message.id))
             case messages.Question(ask=messages.IdentifyCopies(version)):
                 self._link.send(messages.Answer(message.id, identities=self._state.store.identities(version)))
+            case messages.Question(ask=messages.ReadFile() as wanted):
+                self._tasks.create_task(self._send_file(message.id, wanted))
             case messages.Question(ask=messages.ReadMetrics()):
                 self._link.send(messages.Answer(message.id, metrics.render(self._samples()).decode()))
             case messages.Question(ask=messages.ReadLogs() as ask):
@@ -369,6 +375,19 @@ class Agent:
             for e in found
             if await in_thread("mounts", e.is_wrong)
         ]
+
+    async def _send_file(self, question: int, ask: messages.ReadFile) -> None:
+        """The controller checks the bytes, and takes too few for a refusal."""
+
+        def read() -> bytes:
+            with open(f"{self._state.model_dir(ask.version)}/{ask.path}", "rb") as file:
+                return os.pread(file.fileno(), ask.length, ask.offset)
+
+        copy, data = self._state.store.listed(ask.version), b""
+        if copy and any(file.path == ask.path for file in copy.manifest.files):
+            with suppress(OSError):
+                data = await in_thread("mending", read)
+        self._link.send(messages.Answer(question, data=data))
 
     async def _send_logs(self, question: int, ask: messages.ReadLogs) -> None:
         if self._servers.logs.knows(ask.start_id):

@@ -34,6 +34,7 @@ COMMANDS = {
         "nodes": "init controller agent origin",
         "trust": "join-token authorities",
         "catalog": "catalog",
+        "mirrors": "mirror mirrors",
     },
     "Teams": {"teams": "team teams", "tokens": "token tokens", "changes": "changes"},
     "Several sites": {"sites": "sites site"},

@@ -36,6 +36,7 @@ def up(
     disk_rate: str | None = None,
     origin_rate: str | None = None,
     far_origin: bool | None = None,
+    mirror: bool | None = None,
     sites: int | None = None,
     wan: str | None = None,
     flow: str | None = None,
@@ -72,6 +73,8 @@ def up(
         The origin's total rate. Default: no limit.
     far_origin
         The origin answers late and limits each connection, as object storage does.
+    mirror
+        Runs a second origin as a mirror. Its node is called mirror.
     sites
         Makes so many whole clusters, named s0, s1 and so on, around one origin.
     wan
@@ -107,6 +110,7 @@ def up(
         "dead_after_s": dead_after,
         "policy": policy,
         "far_origin": far_origin,
+        "mirror": mirror,
         "sites": sites,
         "round_trip_s": None if round_trip is None else parse_seconds(round_trip),
         **{name: parse_setting(name, text) for name, text in quantities.items() if text is not None},
@@ -158,7 +162,7 @@ def fault(action: Action, /, *nodes: str, folder: Folder, json: JsonOption = Fal
         `power` kills it and starts it again.
         `cut` stops its traffic with other nodes, `cut-in` and `cut-out` in one direction.
     nodes
-        Like m0, c1 or origin, or site:NAME. A site that is cut off keeps the traffic inside it.
+        Like m0, c1, origin or mirror, or site:NAME. A site that is cut off keeps the traffic inside it.
     """
     LocalCluster(folder).fault(action, *nodes)
     if json:

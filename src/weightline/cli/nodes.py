@@ -19,6 +19,8 @@ def init(
     controller: Annotated[list[str], Parameter(consume_multiple=True)],
     origin: str | None = None,
     origin_option: list[str] | None = None,
+    mirror: str | None = None,
+    mirror_option: list[str] | None = None,
     site: str | None = None,
     region: str | None = None,
     same_origin_as: Path | None = None,
@@ -40,6 +42,11 @@ def init(
         s3://, gs:// or az://BUCKET/PREFIX; or the HOST[:PORT] that will run `weightline origin`.
     origin_option
         NAME=VALUE for the bucket, such as region=eu-west-1. Repeats.
+    mirror
+        A second store: a bucket, the HOST[:PORT] of another `weightline origin`, a /FOLDER on the origin's
+        host, or `none`. Default: a second folder for Weightline's own origin, and none for a bucket.
+    mirror_option
+        As --origin-option, for the mirror.
     site
         The cluster's name as one site of a fleet. It can also get one later.
     region
@@ -64,6 +71,8 @@ def init(
         [host for hosts in controller for host in hosts.split(",")],
         same_origin_as.expanduser() if same_origin_as else NO_ORIGIN if guest else str(origin),
         parse_pairs("--origin-option", split_commas(origin_option)),
+        mirror,
+        parse_pairs("--mirror-option", split_commas(mirror_option)),
         site=site,
         region=region,
         link_bytes_per_s=_parse_rate("--link", link) if link else None,

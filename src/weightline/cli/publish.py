@@ -142,7 +142,7 @@ def publish(
         print(f"{saved.version} already has these bytes, and stays retired; to run them, use a new tag.")
     else:
         files = f"{len(saved.files)} file{'' if len(saved.files) == 1 else 's'}"
-        print(f"Saved {saved.version}: {files}, {format_bytes(saved.bytes)}.")
+        print(f"Saved {saved.version}: {files}, {format_bytes(saved.bytes)}{', mirrored' * saved.mirrored}.")
         if saved.delta_bytes:
             share = saved.delta_bytes / saved.bytes
             print(f"Its delta from {saved.base} has {format_bytes(saved.delta_bytes)}, or {share:.2%}.")
@@ -220,6 +220,8 @@ def purge(
         )
     else:
         print(f"Purged {purged.version}: {format_bytes(purged.freed_bytes)} freed at the origin.")
+    if purged.uncleared:
+        print(f"Note: {', '.join(purged.uncleared)} will be cleared once it answers.", file=sys.stderr)
     tell_of_unheard(purged.unheard)
     if purged.unheard:
         print("Any file that they may need was left, so purge again once they are back.", file=sys.stderr)

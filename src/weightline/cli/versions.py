@@ -177,4 +177,4 @@ def _table(found: Sequence[VersionView]) -> None:
 def _state(version: VersionView) -> str:
     if version.retired:
         return "purged" if version.purged else "retired"
-    return "origin_changed" if version.origin_broken else "saved"
+    return "origin_changed" if version.origin_broken else "mirrored" if version.mirrored else "saved"

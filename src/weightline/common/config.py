@@ -90,6 +90,10 @@ class ControllerConfig(Config, kw_only=True):
     """The folder of the node authority. Without it this controller enrols no machines."""
     agent_origin: OriginAccess | None = None
     """The origin, as agents reach it. They are given this read-only access when they enrol."""
+    mirror: OriginAccess | None = None
+    """A mirror to add when the cluster first runs. After that, the catalog's record holds."""
+    scrub_bytes_per_s: Size = 10 * 10**6
+    """The most that the scrub reads, from all stores together."""
     listen_api: Address | None = None
     """Where the HTTP API listens, if not at its address in `members`."""
     listen: Address | None = None
@@ -241,8 +245,10 @@ class OriginConfig(Config, kw_only=True):
     """The file of tokens. Those of `admin` may write and delete."""
     read_token_file: FilePath
     """The file of tokens that may read, one a line. Each machine's own token is derived from one."""
+    mirror_dir: FilePath | None = None
+    """A second folder, best on another disk. It is served as a mirror, at the origin's URL with `/mirror`."""
     bytes_per_s: Size | None = None
-    """A cap on all that it sends."""
+    """A cap on all that it sends from each folder."""
     far: bool = False
     """Imitates object storage for measurements: late answers, and a limited rate on each connection."""
     gate_file: FilePath | None = None

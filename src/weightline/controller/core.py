@@ -16,9 +16,11 @@ from weightline.controller.health import Health
 from weightline.controller.hearing import Hearing
 from weightline.controller.leader.audit import Audit
 from weightline.controller.leader.leadership import Leadership
+from weightline.controller.leader.upkeep import Upkeep
 from weightline.controller.lost_names import LostNames
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import AgentNews, Ask, BetweenControllers, Decided, Guide, Submit
+from weightline.controller.mirrors import Mirrors
 from weightline.controller.neighbours import keep_telling_neighbours
 from weightline.controller.origin_probe import OriginProbe
 from weightline.controller.origin_tokens import OriginTokens
@@ -39,7 +41,7 @@ from weightline.net.channel import Channel
 from weightline.net.pki.identity import Role
 from weightline.net.pki.tokens import TokenFile
 from weightline.origin.examiner import Examiner
-from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
 from weightline.policy.scheduler.settings import Amendment
 from weightline.policy.state import Transition
@@ -87,14 +89,17 @@ class Core:
         self._loaded_s = 0.0
         self.catalog = catalog = surroundings.catalog
         self.replica = catalog.replica
-        self.origin = Origin(config.origin, network)
-        self._origin_probe = OriginProbe(config.name, self.origin.bucket, lambda: not self.names.is_guest)
+        self.origin = Stores(config.origin, network)
+        self.origin_probe = OriginProbe(config.name, self.origin.bucket, lambda: not self.names.is_guest)
         self.origin_tokens = OriginTokens(config.agent_origin, self.origin.bucket)
+        self.origin_tokens.mirrors = lambda: [each.bucket for each in self.origin.mirrors]
         self.telemetry = Telemetry(self._presence_changed)
         self._mesh = mesh = Mesh(config.name, surroundings.credentials, network, clock, self.replica, catalog)
         self._hearing = Hearing(clock, catalog, mesh, self.telemetry)
         self._leadership = Leadership(config, clock, catalog, mesh, self._hearing, self.telemetry, rng, amend)
-        self._leadership.origin_is_away = self._origin_probe.is_away
+        self._leadership.origin_is_away = lambda name: (
+            self.origin_probe.is_away() and not self.mirrors.can_give(name)
+        )
         self._relay = Relay(clock, mesh, self.telemetry)
         self._health = Health(clock, catalog, mesh)
         self._submitter = Submitter(clock, catalog, mesh, self._health, rng)
@@ -175,6 +180,11 @@ class Core:
         losses = Losses(self.sites, self.audit.broken)
         self.audit.found_elsewhere, self.audit.site_with = losses.found_elsewhere, losses.site_with
 
+        self.mirrors = Mirrors(self)
+        self.upkeep = Upkeep(self)
+        self.audit.mirrored_among, self.audit.on_suspected = self.upkeep.mirrored_among, self.upkeep.suspect
+        self._sessions.mirrors = lambda: (tuple(self.mirrors.in_use), self.mirrors.first)
+
         self.now = clock.now
         self.monotonic = clock.monotonic
         self.submit = self._submitter.submit
@@ -206,10 +216,11 @@ class Core:
             tasks.create_task(self.recovery.run())
             tasks.create_task(self.recovery.beacon.run())
             tasks.create_task(self.backups.run())
-            tasks.create_task(self.audit.run())
+            for work in (self.audit.run, self.mirrors.run, self.upkeep.run):
+                tasks.create_task(work())
             tasks.create_task(keep_telling_neighbours(self))
             tasks.create_task(self.departures.see_off(lambda: self.leader() == self.config.name, self.now))
-            tasks.create_task(self._origin_probe.run())
+            tasks.create_task(self.origin_probe.run())
             tasks.create_task(
                 self._other_versions.run(Path(self.config.etcd_credentials) / "other-versions.json")
             )
@@ -275,8 +286,9 @@ class Core:
             self.catalog.notices() + self.recovery.notices() + self.backups.notices() + self.audit.notices()
         )
         notices += (
-            self._origin_probe.notices() + self.origin_tokens.notices() + self._expiry.notices(self.now())
+            self.origin_probe.notices() + self.origin_tokens.notices() + self._expiry.notices(self.now())
         )
+        notices += self.mirrors.notices()
         if problem := self.tokens.problem():
             notices.append(f"on {self.config.name}, {problem}")
         if abs(skew_s := self._clock.wall() - self.now()) > 2 * TOLERANCE_S:
@@ -385,6 +397,8 @@ class Core:
         self.sites.catalog_changed(others)
         self._hearsay.catalog_changed(others)
         self.names.quorum.catalog_changed(others)
+        self.mirrors.catalog_changed(others)
+        self.upkeep.catalog_changed(others)
         self.audit.catalog_changed(others)
         self.departures.catalog_changed(others)
         self._other_versions.catalog_changed(others)

@@ -1,6 +1,7 @@
 """The copies of a cluster's lasting facts at the origin. A guest has a trusted site keep its own there."""
 
 from collections.abc import Callable, Collection
+from copy import copy as shallow_copy
 from functools import reduce
 
 from weightline.common import checked_json
@@ -31,6 +32,7 @@ class LastingLists:
         self._bucket = bucket
         self._sites = sites
         self._written: tuple[str, set[str]] | None = None
+        self._copied: dict[Bucket, tuple[Lasting, set[str]]] = {}
         sites.serve(KEEP, self._keep_for)
         sites.serve(RECALL, self._recall_for)
 
@@ -47,6 +49,14 @@ class LastingLists:
     async def write(self, controller: str, facts: Lasting) -> None:
         folder = f"{layout.CATALOGS}/{facts.cluster}/{controller}"
         self._written = folder, await self._write(folder, facts)
+
+    async def copy_to(self, mirror: Bucket, controller: str, facts: Lasting) -> None:
+        """For a promotion. It costs one listing while nothing has changed."""
+        folder, copied = f"{layout.CATALOGS}/{facts.cluster}/{controller}", self._copied.get(mirror)
+        if not (copied and copied[0] is facts and copied[1] == (await mirror.sizes(folder)).keys()):
+            lists = shallow_copy(self)
+            lists._bucket = mirror
+            self._copied[mirror] = facts, await lists._write(folder, facts)
 
     async def is_as_written(self) -> bool:
         """It is not if the origin has been restored from a backup, or has lost its disk."""

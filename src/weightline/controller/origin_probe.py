@@ -30,13 +30,17 @@ class OriginProbe:
             return True
         return self._failures > 0
 
+    @property
+    def has_failed(self) -> bool:
+        return self._failures > 0
+
     def notices(self) -> list[str]:
         if self._failures < 2:
             return []
         away_s = time.monotonic() - self._answered_at
         return [
             f"the origin has not answered {self._controller} for {away_s:.0f} s, "
-            f"so publishing fails and versions that no machine holds cannot start: {self._problem}"
+            f"so publishing fails and versions that no machine or mirror holds cannot start: {self._problem}"
         ]
 
     async def run(self) -> None:

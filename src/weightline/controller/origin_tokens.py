@@ -1,7 +1,7 @@
 """Gives each machine and publisher a token of its own for the own origin, and revokes it with its holder."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 
 from weightline.common.config import OriginAccess
@@ -28,6 +28,7 @@ class OriginTokens:
     """Every controller has one. It does nothing for object storage, which has credentials of its own."""
 
     def __init__(self, agents_access: OriginAccess | None, bucket: Bucket) -> None:
+        self.mirrors: Callable[[], list[Bucket]] = list
         self._access = agents_access
         self._bucket = bucket
         self._revoked: set[str] = set()
@@ -81,9 +82,19 @@ class OriginTokens:
 
     async def _tell_origin(self) -> None:
         if revoked := set(self._revoked):
-            missing = set(map(revocation_key, revoked)) - (await self._bucket.sizes(REVOKED)).keys()
-            await in_parallel(lambda key: self._bucket.put(key, b""), missing)
+            own = self._bucket, *(each for each in self.mirrors() if each.access.token_file)
+            # One store that is away must not keep the others from hearing of it.
+            for failure in await asyncio.gather(
+                *(_tell(each, revoked) for each in own), return_exceptions=True
+            ):
+                if failure:
+                    raise failure
             self._told = revoked
+
+
+async def _tell(bucket: Bucket, revoked: set[str]) -> None:
+    missing = set(map(revocation_key, revoked)) - (await bucket.sizes(REVOKED)).keys()
+    await in_parallel(lambda key: bucket.put(key, b""), missing)
 
 
 def _holders_to_revoke(token: NamedToken, sites: Mapping[str, Site]) -> list[str]:

@@ -23,7 +23,7 @@ from weightline.etcd.gossip import Membership
 from weightline.etcd.lasting import Cordon, Detached, Finding, Kept, Lasting, Serial, Setting
 from weightline.etcd.restored_deployments import late_recalls
 from weightline.origin import neighbours
-from weightline.origin.bucket import Gone
+from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.layout import Claim
 from weightline.origin.listing import leave_witness
 from weightline.origin.store import Origin, Saved
@@ -36,7 +36,9 @@ from weightline.records import commands
 from weightline.records.attachments import Attachment
 from weightline.records.catalog import AWAITING_FACTS
 from weightline.records.deployments import DeletedDeployments, Deployment
+from weightline.records.levels import MIRRORS_LEVEL
 from weightline.records.machines import Duty, Enrolment, Machine
+from weightline.records.mirrors import news_among
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import MOST_RULINGS
 from weightline.records.sites import NO_ORIGIN, Site
@@ -203,6 +205,10 @@ class Recovery:
             f"({self._upload_problem or 'it has not answered yet'}); retry to learn when it has"
         )
         raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "not_yet_lasting")
+
+    async def copy_facts_to(self, mirror: Bucket) -> None:
+        if self._lasting.cluster:
+            await self._lists.copy_to(mirror, self._config.name, self._lasting)
 
     async def try_to_secure(self) -> None:
         """As `secure`, for what a restore should repeat but is not promised to. It never raises."""
@@ -420,6 +426,10 @@ class Recovery:
     def _lost(self, facts: Lasting) -> Iterator[commands.Command]:
         catalog = self._catalog
         yield from late_recalls(catalog.state, facts, catalog.generation)
+        if catalog.format >= MIRRORS_LEVEL and (
+            news := news_among(facts.mirrors.values(), catalog.state.mirrors)
+        ):
+            yield commands.RecordStores(news)
         yield from _commands_for(facts, catalog.state, catalog.generation)
 
     async def _repeat(self, lost: Iterator[commands.Command]) -> bool:

@@ -23,6 +23,7 @@ from weightline.records.anywhere import Dealings
 from weightline.records.base import Data, Stamp
 from weightline.records.deployments import Deployment
 from weightline.records.machines import Enrolment
+from weightline.records.mirrors import Mirror
 from weightline.records.retention import Retention
 from weightline.records.rulings import Fact, Ruling
 from weightline.records.sites import Site
@@ -117,7 +118,7 @@ def release_digest(deployment: Deployment | None) -> str:
 
 
 _Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting, Detached, Cordon, float)
-_Merging = TypeVar("_Merging", Ruling, Retention, Team, NamedToken)
+_Merging = TypeVar("_Merging", Ruling, Retention, Team, NamedToken, Mirror)
 
 
 class Lasting(Data):
@@ -151,6 +152,7 @@ class Lasting(Data):
     rulings: dict[str, Ruling] = {}
     retention: dict[str, Retention] = {}
     teams: dict[str, Team] = {}
+    mirrors: dict[str, Mirror] = {}
     revoked_tokens: dict[str, NamedToken] = {}
     """No valid one is kept, or whoever can write to the origin could give itself a token."""
     seals: frozenset[tuple[str, bytes]] = frozenset()
@@ -212,6 +214,7 @@ class Lasting(Data):
             rulings=_joined(self.rulings_among(newer.sites), newer.rulings_among(self.sites)),
             retention=_joined(self.retention, newer.retention),
             teams=_joined(self.teams, newer.teams),
+            mirrors=_joined(self.mirrors, newer.mirrors),
             revoked_tokens=_joined(self.revoked_tokens, newer.revoked_tokens),
         )
 
@@ -245,6 +248,7 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
     rulings: dict[str, Ruling] = {}
     retention: dict[str, Retention] = {}
     teams: dict[str, Team] = {}
+    mirrors: dict[str, Mirror] = {}
     tokens: dict[str, NamedToken] = {}
     seals: set[tuple[str, bytes]] = set()
     retired, purged = set[str](), set[str]()
@@ -262,6 +266,8 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
             rulings[record.name] = record
         elif type(record) is Retention:
             retention[record.name] = record
+        elif type(record) is Mirror:
+            mirrors[record.name] = record
         elif type(record) is Team:
             teams[record.name] = record
         elif type(record) is NamedToken and record.revoked:
@@ -286,6 +292,7 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
         rulings=rulings,
         retention=retention,
         teams=teams,
+        mirrors=mirrors,
         revoked_tokens=tokens,
         seals=frozenset(seals),
     )

@@ -56,7 +56,7 @@ class Installation:
         sharing: "Installation | None" = None,
         guest: bool = False,
     ) -> None:
-        """`own_origin` is false for object storage, which takes its own credentials and not our tokens.
+        """`own_origin` is false if every store is a bucket, which has credentials of its own.
 
         Several sites may be made in one folder, each `sharing` the tokens of the first. The origin does
         not know the tokens of a `guest`'s nodes.
@@ -127,10 +127,13 @@ class Installation:
         )
         return _save(home, controller)
 
-    def add_origin(self, dir: Path | str, listen: str, **settings: Any) -> Path:
-        home = self._make_folder("origin")
-        if self._origin.url.startswith("https:"):
-            certify_origin(home, self._origin.url, self._nodes)
+    def add_origin(
+        self, dir: Path | str, listen: str, name: str = "origin", url: str = "", **settings: Any
+    ) -> Path:
+        """A mirror has its own `name` and `url`, and the same tokens."""
+        home = self._make_folder(name)
+        if (url := url or self._origin.url).startswith("https:"):
+            certify_origin(home, url, self._nodes)
             settings["credentials"] = "credentials"
         admin = (*self.tokens.admin, self._origin_tokens["write"])
         tokens = msgspec.structs.replace(self.tokens, admin=admin, gate=(), join=())
@@ -195,7 +198,7 @@ class Installation:
         return msgspec.structs.replace(
             self._origin,
             token_file=self._write_origin_token(home, right, credential),
-            ca_file=ca_file if self._origin.url.startswith("https:") else None,
+            ca_file=None if self._origin.url.startswith("http:") else ca_file,
         )
 
     def _write_origin_token(self, home: Path, right: str, credential: str | None = None) -> str:

@@ -2,27 +2,26 @@
 
 import shutil
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 from tempfile import mkdtemp
 from typing import Any
-from urllib.parse import urlsplit
 
 from weightline.common import config
-from weightline.common.config import ControllerConfig, MemberConfig, is_loopback
+from weightline.common.config import ControllerConfig, MemberConfig, OriginAccess, is_loopback
 from weightline.common.files import sync, write_secret
 from weightline.etcd.supervisor.replica import allow_bootstrap
 from weightline.install.addresses import CONTROLLER_PORT, ORIGIN_PORT, Endpoint
 from weightline.install.cluster import Installation
+from weightline.origin.addresses import check_options, is_bucket
 from weightline.policy.sites.membership import check_free
 from weightline.records.base import Data
+from weightline.records.mirrors import FIRST_NAME, SECOND_FOLDER
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import NO_ORIGIN, Site, check_site_name
 
 CONTROLLER_TEMPLATE = "authorities/controller.toml"
+OWN_MIRRORS = "authorities/mirrors"
 FIRST_TOKEN_DAYS = 30
-_BUCKET_SCHEMES = ("s3", "gs", "az")
-_SECRET_WORDS = ("secret", "password", "token", "access_key", "account_key", "sas_key")
 
 
 class NodeFolder(Data):
@@ -37,11 +36,14 @@ def initialise(
     controllers: Sequence[str],
     origin: str | Path,
     origin_options: dict[str, str],
+    mirror: str | None = None,
+    mirror_options: dict[str, str] | None = None,
     **settings: Any,
 ) -> list[NodeFolder]:
     """`settings` are for controllers.
 
     `origin` is a bucket's URL, the host of Weightline's own origin, or another site's controller's folder.
+    `mirror` is a bucket's URL, a host, the own origin's second folder, or `none`.
     """
     _check_names(settings.get("site"), settings.get("region"))
     endpoints = [Endpoint.parse("--controller", text, CONTROLLER_PORT) for text in controllers]
@@ -49,10 +51,19 @@ def initialise(
     if isinstance(origin, Path):
         lender = config.load(origin / config.CONFIG_NAME, ControllerConfig)
         origin, origin_options = lender.origin.url, lender.origin.options | origin_options
-    elif origin != NO_ORIGIN and not _is_bucket(origin):
+    elif origin != NO_ORIGIN and not is_bucket("origin", origin):
         origin_endpoint = Endpoint.parse("--origin", origin, ORIGIN_PORT)
-    _check_endpoints(endpoints, origin_endpoint)
-    _check_options(origin, origin_options)
+    shares = lender is not None or origin == NO_ORIGIN
+    access, mirror_endpoint, second_folder = _mirror_for(
+        mirror, mirror_options or {}, origin_endpoint, shares
+    )
+    stores = {
+        name: each for name, each in (("origin", origin_endpoint), (FIRST_NAME, mirror_endpoint)) if each
+    }
+    _check_endpoints(endpoints, [*stores.values()])
+    if access and (access.url.rstrip("/"), access.options) == (origin.rstrip("/"), origin_options):
+        raise WeightlineError(Code.BAD_CONFIG, f"--mirror {mirror} is the origin itself; name another store")
+    check_options("origin", origin, origin_options)
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise WeightlineError(
             Code.BAD_CONFIG, f"{folder} is not an empty folder, and may hold a cluster's keys; name a new one"
@@ -64,17 +75,19 @@ def initialise(
     try:
         members = [member_at(f"c{index}", endpoint) for index, endpoint in enumerate(endpoints)]
         url = origin_endpoint.url if origin_endpoint else origin
-        installation = Installation(
-            draft, members, url, origin_options, own_origin=origin_endpoint is not None
-        )
+        installation = Installation(draft, members, url, origin_options, own_origin=bool(stores))
         if lender and lender.origin.token_file:
             installation.share_origin_of(lender)
         for member, endpoint in zip(members, endpoints, strict=True):
-            path = installation.add_controller(member.name, "data", **listeners_at(endpoint), **settings)
+            path = installation.add_controller(
+                member.name, "data", mirror=access, **listeners_at(endpoint), **settings
+            )
             allow_bootstrap(config.load(path, ControllerConfig))
         shutil.copy(path, draft / CONTROLLER_TEMPLATE)
-        if origin_endpoint:
-            installation.add_origin("data", origin_endpoint.listen())
+        for name, store in stores.items():
+            installation.add_origin("data", store.listen(), name, store.url, mirror_dir=second_folder)
+        if mirror_endpoint:
+            note_own_mirror(draft, FIRST_NAME, mirror_endpoint.url)
         installation.write_cluster_file(draft / "cluster.json")
         write_secret(draft / "join.token", f"{installation.join_token(FIRST_TOKEN_DAYS)}\n".encode())
         write_secret(draft / "gate.token", f"{installation.tokens.gate[0]}\n".encode())
@@ -89,9 +102,35 @@ def initialise(
         NodeFolder(member.name, "controller", endpoint.host, str(folder / member.name))
         for member, endpoint in zip(members, endpoints, strict=True)
     ]
-    if origin_endpoint:
-        nodes.append(NodeFolder("origin", "origin", origin_endpoint.host, str(folder / "origin")))
-    return nodes
+    return nodes + [
+        NodeFolder(name, "origin", each.host, str(folder / name)) for name, each in stores.items()
+    ]
+
+
+def note_own_mirror(folder: Path, name: str, url: str) -> None:
+    """So that it gets a certificate when the authorities are replaced."""
+    (folder / OWN_MIRRORS).mkdir(mode=0o700, exist_ok=True)
+    write_secret(folder / OWN_MIRRORS / name, url.encode())
+
+
+def _mirror_for(
+    given: str | None, options: dict[str, str], origin: Endpoint | None, shares_origin: bool
+) -> tuple[OriginAccess | None, Endpoint | None, str | None]:
+    """The mirror, its host if it is a further `weightline origin`, and the origin's second folder."""
+    if given not in (None, "none") and shares_origin:
+        raise WeightlineError(
+            Code.BAD_CONFIG, "a site gets its fleet's mirrors when it joins; leave out --mirror"
+        )
+    is_folder = given.startswith(("/", ".")) if given else origin is not None
+    if options and (is_folder or given in (None, "none")):
+        raise WeightlineError(Code.BAD_CONFIG, "--mirror-option is for a bucket; give --mirror s3://BUCKET")
+    if is_folder and origin:
+        return OriginAccess(url=origin.url + SECOND_FOLDER), None, given or "mirror-data"
+    if given is None or given == "none":
+        return None, None, None
+    check_options("mirror", given, options)
+    endpoint = None if is_bucket("mirror", given) else Endpoint.parse("--mirror", given, ORIGIN_PORT)
+    return OriginAccess(url=endpoint.url if endpoint else given, options=options), endpoint, None
 
 
 def member_at(name: str, endpoint: Endpoint) -> MemberConfig:
@@ -125,46 +164,7 @@ def _check_names(site: str | None, region: str | None) -> None:
         raise WeightlineError(Code.BAD_CONFIG, "--region is a site's, so give --site too")
 
 
-def _is_bucket(origin: str) -> bool:
-    is_path = "/" in origin.rstrip("/")
-    scheme = urlsplit(origin).scheme if "://" in origin else None if is_path else "https"
-    if scheme not in (*_BUCKET_SCHEMES, "http", "https"):
-        raise WeightlineError(
-            Code.BAD_CONFIG,
-            f"--origin {origin}: write s3://, gs:// or az://BUCKET/PREFIX, or the origin's host",
-        )
-    return scheme in _BUCKET_SCHEMES
-
-
-def _check_options(origin: str, options: dict[str, str]) -> None:
-    """Checks the bucket's options now, before they are written into every node's folder."""
-    from obstore.exceptions import GenericError, UnknownConfigurationKeyError
-    from obstore.store import from_url
-
-    for option in options:
-        if any(word in option.lower() for word in _SECRET_WORDS):
-            raise WeightlineError(
-                Code.BAD_CONFIG,
-                f"--origin-option {option} would reach every node and client; "
-                "give each its own storage credentials through its environment",
-            )
-        if not _is_bucket(origin):
-            raise WeightlineError(
-                Code.BAD_CONFIG,
-                "--origin-option is for a bucket; write --origin s3://BUCKET, or leave it out",
-            )
-        try:
-            # This makes no request. Other settings that it finds missing may be in the nodes' environment.
-            with suppress(GenericError):
-                known: Any = {} if option == "allow_http" else {option: options[option]}
-                from_url(origin, config=known)
-        except UnknownConfigurationKeyError:
-            raise WeightlineError(
-                Code.BAD_CONFIG, f"--origin-option {option} is not an option that obstore has for {origin}"
-            ) from None
-
-
-def _check_endpoints(controllers: list[Endpoint], origin: Endpoint | None) -> None:
+def _check_endpoints(controllers: list[Endpoint], stores: list[Endpoint]) -> None:
     if len(controllers) not in (1, 3, 5, 7):
         raise WeightlineError(
             Code.BAD_CONFIG,
@@ -172,13 +172,13 @@ def _check_endpoints(controllers: list[Endpoint], origin: Endpoint | None) -> No
             "give --controller 3 or 5 times (or once, for a trial)",
         )
     used = [endpoint.address(offset) for endpoint in controllers for offset in range(4)]
-    used += [origin.address()] if origin else []
+    used += [store.address() for store in stores]
     if twice := next((address for address in used if used.count(address) > 1), None):
         raise WeightlineError(
             Code.BAD_CONFIG,
             f"{twice} would be used twice: a controller takes PORT to PORT+3, so give each its HOST:PORT",
         )
-    if len({is_loopback(endpoint.host) for endpoint in [*controllers, *filter(None, [origin])]}) > 1:
+    if len({is_loopback(endpoint.host) for endpoint in [*controllers, *stores]}) > 1:
         raise WeightlineError(
             Code.BAD_CONFIG, "other machines cannot reach a loopback host; give every node its real host name"
         )

@@ -12,6 +12,7 @@ import msgspec
 from weightline.common.config import MemberConfig
 from weightline.common.files import sync, write_secret
 from weightline.install.cluster import certify_controller, certify_origin
+from weightline.install.initialise import OWN_MIRRORS
 from weightline.install.replacement import (
     NEXT_AUTHORITIES,
     authority_at,
@@ -82,6 +83,8 @@ def _write_update(folder: Path, members: Sequence[MemberConfig], nodes: Authorit
     shared = shared_origin_authority(folder)
     if origin.startswith("https:") and origin != NO_ORIGIN and not shared:
         certify_origin(update / "origin", origin, nodes)
+    for note in (folder / OWN_MIRRORS).glob("*"):
+        certify_origin(update / note.name, note.read_text(), nodes)
     write_secret(folder / "ca.pem", nodes.trusted + shared)
     return update
 

@@ -47,6 +47,7 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omi
     link_bytes_per_s: Count | None = None
     origin_bytes_per_s: Count | None = None
     far_origin: bool = False
+    mirror: bool = False
     rack_bytes_per_s: Count | None = None
     disk_bytes_per_s: Count | None = None
     slow: dict[Index, Count] = {}
@@ -124,7 +125,7 @@ def options_of_fleet(fleet: Fleet) -> dict[str, object]:
     """Plain values, as in JSON."""
     rates = ("origin_bytes_per_s", "rack_bytes_per_s", "disk_bytes_per_s", "flow_bytes_per_s")
     options: dict[str, object] = {
-        **{name: getattr(fleet, name) for name in ("racks", "gpus", "disk_bytes", "far_origin")},
+        **{name: getattr(fleet, name) for name in ("racks", "gpus", "disk_bytes", "far_origin", "mirror")},
         **_whole_rates(fleet, rates),
         **({"memory_bytes": fleet.page_cache_bytes} if fleet.page_cache_bytes else {}),
         **({"controllers": fleet.controllers_per_site} if fleet.controllers or fleet.sites else {}),
@@ -156,7 +157,7 @@ class Kind(StrEnum):
 
 
 class Node(Struct, frozen=True, omit_defaults=True):
-    """One process of a local cluster: an agent, a controller or the origin."""
+    """One process of a local cluster: an agent, a controller, the origin or its mirror."""
 
     name: str
     role: Kind

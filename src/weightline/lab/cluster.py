@@ -4,7 +4,7 @@ import fcntl
 import shutil
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Literal
@@ -19,6 +19,7 @@ from weightline.lab.launch import Launch
 from weightline.lab.processes import NodeProcesses
 from weightline.lab.wan.calls import Counts, Crossed, ask
 from weightline.policy.agent.layout import memory_folder
+from weightline.records.mirrors import FIRST_NAME
 from weightline.records.reasons import Code, WeightlineError
 
 Action = Literal["kill", "crash", "restart", "power", "pause", "resume", "cut", "cut-in", "cut-out", "heal"]
@@ -239,6 +240,9 @@ class LocalCluster:
             wait_for("to be ready", Kind.AGENT, _not_ready)
             if blueprint.options.sites:
                 wait_for("to reach the other sites", Kind.CONTROLLER, partial(_not_linked, sites))
+            if blueprint.options.mirror and is_new:
+                trusted = {each: clients[each] for each in sites if not blueprint.options.site(each).guest}
+                launch.wait_for("to be added", lambda: _without_mirror(trusted.values()), 0.1)
             if blueprint.options.sites and is_new:
                 from weightline.lab.provision import begin_register
 
@@ -284,6 +288,7 @@ def _fixed_options(options: Options) -> dict[str, object]:
         "machines": counts[0] if len(set(counts)) == 1 else " + ".join(counts),
         "controllers": options.controllers,
         "racks": options.racks,
+        "mirror": "a" if options.mirror else "no",
     }
 
 
@@ -310,8 +315,9 @@ def select(blueprint: Blueprint, targets: Sequence[str]) -> list[Node]:
             names.append(target)
     if names and all(name in nodes for name in names):
         return [nodes[name] for name in dict.fromkeys(names)]
-    groups = filter(None, (_names(blueprint.of(role)) for role in (Kind.AGENT, Kind.CONTROLLER, Kind.ORIGIN)))
-    known = ", ".join(f"{group[0]} to {group[-1]}" if group[1:] else group[0] for group in groups)
+    groups = filter(None, (_names(blueprint.of(role)) for role in (Kind.AGENT, Kind.CONTROLLER)))
+    spans = (f"{group[0]} to {group[-1]}" if group[1:] else group[0] for group in groups)
+    known = ", ".join((*spans, *_names(blueprint.of(Kind.ORIGIN))))
     if any(node.site for node in nodes.values()):
         known += f", and {_SITE}NAME stands for a whole site"
     unknown = next((f"there is no node {name!r}" for name in names if name not in nodes), "name a node")
@@ -333,6 +339,13 @@ def _not_linked(own: Sequence[str | None], client: Client, names: list[str]) -> 
     except WeightlineError:
         return names
     return names if not sites or any(site.name in own and site.state != "reachable" for site in sites) else []
+
+
+def _without_mirror(clients: Iterable[Client]) -> list[str]:
+    with suppress(WeightlineError):
+        if all(client.mirrors(progress=False) for client in clients):
+            return []
+    return [FIRST_NAME]
 
 
 def _known_machines(client: Client, launch: Launch) -> set[str]:

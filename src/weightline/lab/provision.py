@@ -11,7 +11,7 @@ import msgspec
 
 from weightline.agent.host import default_memory_bytes
 from weightline.common import config
-from weightline.common.config import ControllerConfig, MemberConfig
+from weightline.common.config import ControllerConfig, MemberConfig, OriginAccess
 from weightline.common.files import write_secret
 from weightline.etcd.supervisor.replica import allow_bootstrap
 from weightline.install.cluster import Installation
@@ -25,7 +25,7 @@ from weightline.records.sites import Site
 
 def provision(layout: Layout, blueprint: Blueprint) -> None:
     """Makes a new cluster's secrets and files. Sites share their tokens, but no authority."""
-    [origin], first = blueprint.of(Kind.ORIGIN), None
+    (origin, *mirrors), first = blueprint.of(Kind.ORIGIN), None
     fleet, records = token_hex(8), []
     for site in blueprint.options.site_names:
         given = blueprint.options.site(site)
@@ -45,7 +45,8 @@ def provision(layout: Layout, blueprint: Blueprint) -> None:
         )
         if first is None:
             first = installation
-            installation.add_origin(**_settings(layout, blueprint, origin))
+            for store in (origin, *mirrors):
+                installation.add_origin(name=store.name, **_settings(layout, blueprint, store))
             installation.write_cluster_file(layout.cluster_file)
         for node in controllers:
             path = installation.add_controller(node.name, **_settings(layout, blueprint, node))
@@ -115,6 +116,7 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
         return common | {"listen": addresses["http"]} | pace
     if node.role is Kind.CONTROLLER:
         from_origin = filter(None, (options.origin_bytes_per_s, options.wan_of(node.site)))
+        has_mirror = options.mirror and not options.site(node.site).guest
         return common | {
             "listen_etcd_peer": addresses["etcd_peer"],
             "dead_after_s": options.dead_after_s,
@@ -123,6 +125,7 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
             "origin_bytes_per_s": min(from_origin, default=None),
             "wan_bytes_per_s": options.wan_of(node.site),
             "local": True,
+            "mirror": OriginAccess(url=blueprint.of(Kind.ORIGIN)[1].url) if has_mirror else None,
             "site": node.site,
             "region": options.site(node.site).region,
             "sites_file": str(layout.site_records) if node.site else None,

@@ -8,19 +8,25 @@ from weightline.common.files import write_secret
 from weightline.origin.disk import ObjectFiles
 from weightline.records.reasons import Code, WeightlineError
 
-_RECORD = "store-folder"
+FOLDER_NOTE = "store-folder"
 
 log = logging.getLogger(__name__)
 
 
-def open_store(folder: Path, home: Path) -> ObjectFiles:
-    """`home` is the folder of the origin's settings, where it notes which folder it has served from."""
-    record, name = home / _RECORD, os.fsencode(folder.absolute())
+def device_of(folder: Path) -> str:
+    """The kernel's id tells hosts apart, but not containers on one host."""
+    return f"{Path('/proc/sys/kernel/random/boot_id').read_text().strip()}/{folder.stat().st_dev}"
+
+
+def open_store(folder: Path, record: Path) -> ObjectFiles:
+    """`record` lies beside the origin's settings, and notes which folder it has served from."""
+    name = os.fsencode(folder.absolute())
     known = record.exists() and record.read_bytes() == name
     if known and not (folder / "objects").is_dir():
         message = (
             f"{folder} held this origin's objects, and has none now; mount its disk, or, if that is lost "
-            f"for good, run `mkdir -p {folder}/objects` as the origin's user and publish the versions again"
+            f"for good, run `mkdir -p {folder}/objects` as the origin's user and, without a "
+            "mirror, publish the versions again"
         )
         raise WeightlineError(Code.BAD_CONFIG, message)
     store = ObjectFiles(folder)

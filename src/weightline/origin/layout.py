@@ -1,6 +1,6 @@
 """The keys under which an origin keeps things.
 
-    files/SHA256/NAME   one stored copy of a file, or a mark on one
+    files/SHA256/NAME   one stored copy of a file, or a mark on one: that it is doomed, or has been hashed
     files/data/NAME     a mark on bytes that an interrupted publish left with no such copy
     data/ID             the bytes of a copy, unless they fit in one chunk
     holds/VERSION/ID    the hashes that a version needs, written before they are looked up, or a mark on them
@@ -16,6 +16,8 @@
     fleets/ID/guests/   each guest's lists of what a restore must not undo
     fleets/ID/receipts/ each guest's list of trusted sites, as it has signed it
     fleets/ID/names/    the register of that fleet's versions, which shows that a name is free
+    mirrors/ID/...      in a mirror, that cluster has added it
+    device              at the own origin, no object, but the name of the disk that it serves
     hints/HASH          shortcuts for publishers; losing one costs only time
     scopes/HOLDER       at the own origin, the team of a pass's holder, or nothing if it has none
     teams/HASH          at the own origin, a team has this name
@@ -53,6 +55,8 @@ BACKUPS = f"{FORMAT}/backups"
 CATALOGS = f"{FORMAT}/catalogs"
 CONTROLLERS = f"{FORMAT}/controllers"
 FLEETS = f"{FORMAT}/fleets"
+MIRRORS = f"{FORMAT}/mirrors"
+DEVICE = f"{FORMAT}/device"
 HINTS = f"{FORMAT}/hints"
 SCOPES = f"{FORMAT}/scopes"
 TEAMS = f"{FORMAT}/teams"
@@ -63,6 +67,7 @@ ABANDONED_S = 7 * 24 * 3600
 
 _CHECKSUM = b',"checksum":"'
 _SAVER = ".by-"
+_HASHED = "hashed-"
 _MARK = "doomed"
 """Sorts before every Kind: a listing in pages that misses a removed mark also misses the removed copy."""
 _ID, _HASH, _COUNT = "[0-9a-f]{28}", "[0-9a-f]{64}", "[1-9][0-9]{0,17}"
@@ -172,6 +177,8 @@ class StoredCopy(Data):
     unfit: bool = False
     """It is damaged, or a purge may delete it at any time, so no new version may count on it."""
     marked: bool = False
+    hashed_in: tuple[str, ...] = ()
+    """The ids of the stores in which it has been read back. A provider may replicate another store's mark."""
 
     @property
     def key(self) -> str:
@@ -180,6 +187,9 @@ class StoredCopy(Data):
     @property
     def mark_key(self) -> str:
         return f"{FILES}/{self.sha256}/{_MARK}.{self.id}"
+
+    def hashed_key(self, store: str) -> str:
+        return f"{FILES}/{self.sha256}/{_HASHED}{store}.{self.id}"
 
     @property
     def digest(self) -> str:
@@ -205,11 +215,17 @@ def copy_at(key: str) -> StoredCopy | None:
 def copies_in(sizes: Mapping[str, int]) -> dict[str, list[StoredCopy]]:
     """The copies in a listing of files/, by SHA-256. Fit copies come first, then our own, then the newest."""
     copies: dict[str, list[StoredCopy]] = {}
+    hashed: dict[str, tuple[str, ...]] = {}
     for key in sorted(sizes):
-        if copy := copy_at(key):
+        if (name := key.rpartition("/")[2]).startswith(_HASHED):
+            store, _, copy_id = name.removeprefix(_HASHED).rpartition(".")
+            hashed[copy_id] = (*hashed.get(copy_id, ()), store)
+        elif copy := copy_at(key):
             marked = copy.mark_key in sizes
             unfit = marked or (copy.kind is Kind.INLINE and sizes[key] != copy.bytes)
-            copies.setdefault(copy.sha256, []).append(structs.replace(copy, unfit=unfit, marked=marked))
+            copies.setdefault(copy.sha256, []).append(
+                structs.replace(copy, unfit=unfit, marked=marked, hashed_in=hashed.get(copy.id, ()))
+            )
     for found in copies.values():
         found.sort(key=lambda copy: (not copy.unfit, copy.kind is not Kind.LINKED, copy.id), reverse=True)
     return copies

@@ -49,12 +49,20 @@ class Purge:
         await self._drop_abandoned_holds(known)
         doomed, unlisted = await self._survey(used, {file.sha256 for each in purged for file in each.files})
         freed = await self._clear_unrecorded({used[sha256] for sha256 in unlisted})
+        freed += await self._delete_unheld(doomed, known)
+        await in_parallel(self._bucket.delete, [layout.purging_key(each.version) for each in purged])
+        return freed
+
+    async def only_own(self, purged: Manifest, needed: Collection[str]) -> None:
+        await self._give_up(purged.version)
+        found = await self._copies.find({file.sha256 for file in purged.files}.difference(needed))
+        await self._delete_unheld([copy for copies in found.values() for copy in copies], set())
+
+    async def _delete_unheld(self, doomed: list[StoredCopy], known: set[str]) -> int:
         # A mark is for good, and the cluster that holds the copy would take it for a sign of damage.
         doomed = await self._unheld(doomed, known)
         await in_parallel(lambda copy: self._bucket.put(copy.mark_key, b""), doomed)
-        freed += sum(await in_parallel(self._delete, await self._unheld(doomed, known)))
-        await in_parallel(self._bucket.delete, [layout.purging_key(each.version) for each in purged])
-        return freed
+        return sum(await in_parallel(self._delete, await self._unheld(doomed, known)))
 
     async def _give_up(self, version: str) -> None:
         await self._bucket.put(layout.purged_key(version), b"")
@@ -155,6 +163,7 @@ class Purge:
         """Deletes a copy's objects, in an order that lets a repeated purge finish the job."""
         with suppress(Gone):
             await in_parallel(self._bucket.delete, (await self._copies.record(copy)).hints)
+        await in_parallel(self._bucket.delete, map(copy.hashed_key, copy.hashed_in))
         if copy.kind is Kind.STORED:
             await self._bucket.delete(layout.data_key(copy.id))
         await self._bucket.delete(copy.key)

@@ -22,8 +22,8 @@ from weightline.origin.bad_spots import BadSpots
 from weightline.origin.bucket import FEW_KEYS, PAGE_KEYS, STAND_IN_BUCKET
 from weightline.origin.disk import KEY
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
-from weightline.origin.known_stores import open_store
-from weightline.origin.layout import WITNESS, copy_at, is_data, is_hint
+from weightline.origin.known_stores import FOLDER_NOTE, device_of, open_store
+from weightline.origin.layout import DEVICE, WITNESS, copy_at, is_data, is_hint
 from weightline.origin.machine_tokens import credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
 from weightline.origin.passes import HINT_BYTES, PassRights, is_of_a_pass, suspension_key
@@ -54,8 +54,9 @@ def byte_counters(registry: CollectorRegistry) -> list[Counter]:
 class StandIn:
     """The own origin's S3 calls. It answers requests from many threads at once."""
 
-    def __init__(self, config: OriginConfig) -> None:
-        self._disk = open_store(Path(config.dir), Path(config.tokens_file).parent)
+    def __init__(self, config: OriginConfig, note: str = FOLDER_NOTE) -> None:
+        self._disk = open_store(Path(config.dir), Path(config.tokens_file).with_name(note))
+        self._device = device_of(Path(config.dir))
         self._bad_spots = BadSpots()
         self._uploads = MultipartUploads(self._disk)
         self._pass_rights = PassRights(self._disk.keys_on_disk())
@@ -73,13 +74,13 @@ class StandIn:
         try:
             reply = self._route(request, self._authorise(request))
         except Refusal as refusal:
-            reply = _error(refusal.status, str(refusal))
+            reply = error_reply(refusal.status, str(refusal))
         except ConnectionError:
             raise
         except OSError as error:
             if error.errno in (errno.ENOSPC, errno.EDQUOT) and not _is_upload(request):
                 self._disk.reserve.release()  # For its next try.
-            reply = _error(507, f"disk error at the origin: {error.strerror or error}")
+            reply = error_reply(507, f"disk error at the origin: {error.strerror or error}")
         return reply
 
     def _authorise(self, request: Request) -> str | None:
@@ -133,6 +134,8 @@ class StandIn:
         if _is_upload(request):
             self._disk.reserve.hold()
         match request.command, request.query.get("uploadId"):
+            case "GET", None if key == DEVICE:
+                return Reply(200, self._device.encode(), _headers_of(os.stat(self._disk.path(""))))
             case "GET", None if is_hint(key):
                 return self._get_hint(key, holder, own_only=bool(confined))
             case "GET" | "HEAD", None if confined and not self._sight.may_read(confined, key):
@@ -317,7 +320,7 @@ def _xml(root: str, body: str, status: int = 200) -> Reply:
     return Reply(status, f"<{root}>{body}</{root}>".encode(), {"content-type": "application/xml"})
 
 
-def _error(status: int, message: str) -> Reply:
+def error_reply(status: int, message: str) -> Reply:
     code = "<Code>AccessDenied</Code>" if status == HTTPStatus.FORBIDDEN else ""
     return _xml("Error", f"{code}<Message>{message}</Message>", status)
 

@@ -3,7 +3,7 @@
 import logging
 import time
 from array import array
-from collections.abc import AsyncIterator, Callable, Collection, Iterable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterable, Sequence
 from contextlib import aclosing, suppress
 
 import msgspec
@@ -15,8 +15,9 @@ from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
 from weightline.origin.layout import Claim, Kind, StoredCopy
-from weightline.origin.listing import exists, read_listed, whole_pages, whole_sizes
+from weightline.origin.listing import exists, leave_witness, read_listed, whole_pages, whole_sizes
 from weightline.origin.passes import is_pass
+from weightline.origin.providers import Provider
 from weightline.origin.purge import Purge
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.base import Data
@@ -24,6 +25,7 @@ from weightline.records.deltas import all_stored
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest, check_files
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.sites import ORIGIN
 from weightline.records.versions import Terms
 
 _REMEMBER_S = 5.0
@@ -48,6 +50,7 @@ class Origin:
         self, access: OriginAccess, network: Network | None = None, *, token: str | None = None
     ) -> None:
         """Nodes give their network. Clients give none, and may give the token itself."""
+        self.id = ORIGIN
         self.bucket = Bucket(access, network, token)
         self.copies = Copies(self.bucket, may_skim=not (token and is_pass(token)))
         self.hint_secret = None if access.url.lower().startswith(("http:", "https:")) else token
@@ -69,7 +72,7 @@ class Origin:
         length: int,
         at_once: bool = False,
         on_head: Callable[[], object] = lambda: None,
-    ) -> AsyncIterator[Buffer]:
+    ) -> AsyncGenerator[Buffer]:
         """Exactly that range. The caller checks it against the chunk list."""
         if length == 0:
             return
@@ -145,6 +148,15 @@ class Origin:
 
     async def _list_copies(self, sha256: str) -> list[StoredCopy]:
         return (await self.bucket.hedged(lambda: self.copies.find([sha256])))[sha256]
+
+    async def device(self) -> str:
+        """The same for two stores that may share a disk. Empty if it cannot say."""
+        scheme, access = self.bucket.access.url.partition(":")[0], self.bucket.access
+        if scheme not in ("http", "https"):
+            return (Provider(scheme, access.options).endpoint or access.url).rstrip("/")
+        with suppress(Gone):
+            return (await self.bucket.get(layout.DEVICE)).decode(errors="replace")
+        return ""
 
     async def complete_manifest(
         self,
@@ -248,9 +260,9 @@ class Origin:
 
     async def adopt(self, claim: Claim, cluster: str) -> bool:
         """As `note_saved`. It also holds the files, if their publisher's hold has gone."""
-        return await self._hold_again(claim) and await self.note_saved(claim.manifest.version, cluster)
+        return await self.hold_again(claim) and await self.note_saved(claim.manifest.version, cluster)
 
-    async def _hold_again(self, claim: Claim) -> bool:
+    async def hold_again(self, claim: Claim) -> bool:
         """False if it has no hold because it is purged."""
         name, folder = claim.manifest.version, layout.holds_folder(claim.manifest.version)
         holds = await self.bucket.sizes(folder)
@@ -329,12 +341,12 @@ class Origin:
         is_due = is_site or (owner or saved).cluster not in ("", cluster)
         if cluster and is_due and not await exists(self.bucket, note):
             await self._put(note)
-        if owner is None and await self._create(key, saved.encoded()):
+        if owner is None and await self._create(key, saved.encoded()) and self.id == ORIGIN:
             log.warning("wrote the origin's record of %s again, since it was lost or damaged", name)
         if not await self._read_spare(key):
             await self.keep_spare(owner or saved)
         with suppress(Gone):
-            await self._hold_again(owner or saved)
+            await self.hold_again(owner or saved)
 
     async def claim_of(self, version: str) -> Claim | None:
         return await self._read_claim(layout.version_key(version))
@@ -440,6 +452,11 @@ class Origin:
         except Gone:
             message = f"{self.bucket.access.url} answers 404 to a write"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+
+    async def clear(self, manifest: Manifest, needed: Collection[str]) -> None:
+        """A purge that deletes only the version's own files, and of those none that is held or `needed`."""
+        await leave_witness(self.bucket)
+        await Purge(self.bucket, self.copies, 0.0, self._holds).only_own(manifest, needed)
 
 
 def name_taken(version: str, path: str | None = None) -> WeightlineError:

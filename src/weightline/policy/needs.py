@@ -14,6 +14,7 @@ from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.leases import Lease
 from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.mirrors import Mirror, ScrubPlace, Stored
 from weightline.records.names import version_of
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.reasons import Code, WeightlineError
@@ -75,7 +76,8 @@ _REASONS = {
 _NamedAfterVersions = Version | LastUse
 _OfMachines = Machine | Inventory | Enrolment | Lease | Custody | Demand | PodAccess | PodGroup
 _OfSites = Ruling | Taken | Retention | Consent | Site | Invitation | Standing | Split | Dealings
-_Needless = _OfMachines | _OfSites | DeletedDeployments | Team | NamedToken | LoggedChange
+_OfStores = Mirror | Stored | ScrubPlace
+_Needless = _OfMachines | _OfSites | _OfStores | DeletedDeployments | Team | NamedToken | LoggedChange
 """A new kind of record fails the check of types until it is listed here or read in `_needs_of`."""
 
 

@@ -18,6 +18,7 @@ from weightline.records.guidance import Rebuild
 from weightline.records.leases import Lease
 from weightline.records.loads import Wanted
 from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.mirrors import Mirror, ScrubPlace, Stored
 from weightline.records.names import delta_name, is_delta, target_of, version_of
 from weightline.records.parts import copy_names, part_manifests, part_names, part_record
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
@@ -111,6 +112,9 @@ class CatalogState:
         self.teams: dict[str, Team] = {}
         self.tokens: dict[str, NamedToken] = {}
         self.changes: dict[str, LoggedChange] = {}
+        self.mirrors: dict[str, Mirror] = {}
+        self.stored: dict[str, Stored] = {}
+        self.scrub_places: dict[str, ScrubPlace] = {}
         self.tables: dict[type, dict[str, Any]] = {
             Version: self.versions,
             Machine: self.machines,
@@ -141,6 +145,9 @@ class CatalogState:
             Team: self.teams,
             NamedToken: self.tokens,
             LoggedChange: self.changes,
+            Mirror: self.mirrors,
+            Stored: self.stored,
+            ScrubPlace: self.scrub_places,
         }
         # Dicts, not sets, so that iteration order repeats from run to run.
         self.starts_on: defaultdict[str, dict[str, Start]] = defaultdict(dict)

@@ -8,6 +8,7 @@ from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.mirrors import Mirror
 from weightline.records.orders import Orders
 from weightline.records.plans import Peer
 from weightline.records.proofs import Attempt, Turn
@@ -56,6 +57,9 @@ class Welcome(Data, tag="welcome"):
     """The names of controllers that have been replaced, and must not be obeyed."""
     api: tuple[str, ...] = ()
     """The controllers' URLs, where the agent renews its certificate."""
+    mirrors: tuple[Mirror, ...] = ()
+    first_mirror: str = ""
+    """The one to try before the origin."""
 
 
 INCOMPLETE = 1
@@ -124,7 +128,16 @@ class IdentifyCopies(Data, tag=True):
     version: str
 
 
-Query = ReadLogs | ReadMetrics | VerifyCopies | CallGateway | IdentifyCopies
+class ReadFile(Data, tag=True):
+    """Bytes of a copy's file, to mend a store with. Only an agent of level 5 may be asked."""
+
+    version: str
+    path: str
+    offset: int
+    length: int
+
+
+Query = ReadFile | ReadLogs | ReadMetrics | VerifyCopies | CallGateway | IdentifyCopies
 
 
 class Question(Data, tag="question"):
@@ -139,6 +152,7 @@ class Answer(Data, tag="answer"):
     damaged: tuple[str, ...] = ()
     refusal: Reason | None = None
     identities: dict[str, str] = {}
+    data: bytes = b""
 
 
 class Claim(Data, tag="claim"):

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, TypeVar
+from weakref import WeakSet
 
 import uvloop
 from msgspec.structs import astuple, replace
@@ -18,12 +19,14 @@ from weightline.common.config import OriginAccess
 from weightline.origin.layout import WITNESS
 from weightline.origin.listing import exists
 from weightline.origin.passes import is_pass
-from weightline.origin.store import Origin, require_same_terms
+from weightline.origin.store import require_same_terms
+from weightline.origin.stores import MirrorStore, Stores
 from weightline.publish.checking import Check
 from weightline.publish.deltas.options import choose_base
 from weightline.publish.division import Divider, Division, PartsTable
 from weightline.publish.plan import PublishPlan
 from weightline.publish.upload import PublishProgress, upload
+from weightline.records.mirrors import Mirror, MirrorView
 from weightline.records.names import check_version, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Terms
@@ -58,25 +61,32 @@ class Publisher:
             access = OriginAccess(url=origin_url, ca_file=ca_file, options=dict(options or {}))
         except ValueError as error:
             raise WeightlineError(Code.BAD_CONFIG, str(error)) from None
-        self._origin = Origin(access, token=token)
+        self._origin = Stores(access, token=token)
+        self._mirrors = WeakSet[MirrorStore]()
+        """Those of the publishes that are under way."""
 
     @property
     def token(self) -> str:
         return self._origin.bucket.given_token or ""
 
     def use(self, token: str) -> None:
-        self._origin.bucket.given_token = token
+        for store in (self._origin, *self._mirrors.copy()):
+            store.bucket.given_token = token
 
     @contextmanager
     def renewing(self, next_pass: Callable[[], str | None]) -> Iterator[None]:
-        """A pass lasts minutes. The origin is shown each new one, for the uploads that keep an old one."""
+        """A pass lasts minutes. Each store is shown each new one, for the uploads that keep an old one."""
+
+        async def show() -> None:
+            stores = self._origin, *(each for each in self._mirrors.copy() if not each.is_away)
+            await asyncio.gather(*(exists(each.bucket, WITNESS) for each in stores), return_exceptions=True)
 
         def renew() -> None:
             while is_pass(self.token) and not ended.wait(RENEW_S):
                 with suppress(WeightlineError):
                     if renewed := next_pass():
                         self.use(renewed)
-                        _run(exists(self._origin.bucket, WITNESS))
+                        _run(show())
 
         ended = threading.Event()
         threading.Thread(target=renew, daemon=True).start()
@@ -95,6 +105,7 @@ class Publisher:
             [list[tuple[str, int, str]], Sequence[str], Division, Terms, Sequence[PatchBody]], VersionView
         ],
         terms: Terms,
+        mirrors: Callable[[], Iterable[MirrorView]] = tuple,
         include: Iterable[str] = (),
         exclude: Iterable[str] = (),
         in_place: bool = False,
@@ -129,6 +140,13 @@ class Publisher:
             given if isinstance(given, str) else list(map(os.fspath, given))
             for given in (include, exclude, accept)
         )
+        present = (
+            Mirror(m.name, m.url, m.options, m.places, (), m.replicated)
+            for m in mirrors()
+            if m.state != "away"
+        )
+        stores = self._origin.with_mirrors(each for each in present if each.admits(terms.only_in))
+        self._mirrors.update(stores.mirrors)
         attempts_left = _ATTEMPTS
         plans: list[PublishPlan] = []
 
@@ -143,7 +161,7 @@ class Publisher:
             entries = _run(
                 upload(
                     os.fspath(source),
-                    self._origin,
+                    stores,
                     include,
                     exclude,
                     on_progress,

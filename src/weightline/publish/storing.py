@@ -21,6 +21,7 @@ from weightline.origin.tasks import in_parallel, together
 from weightline.publish.hashing import Hasher, Hashes, hash_whole
 from weightline.publish.hints import Hints
 from weightline.publish.sources.base import Source, SourceFile, bad_file
+from weightline.publish.tee import Tee
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
 
@@ -66,6 +67,7 @@ class Storing:
     ) -> None:
         self._source = source
         self._bucket = origin.bucket
+        self._uploads = Tee(origin)
         self._copies = origin.copies
         self._hints = Hints(origin)
         self._examiner = Examiner(origin.bucket, origin.copies, ranges_at_once=_PARTS_AT_ONCE)
@@ -166,11 +168,11 @@ class Storing:
                 chunk_bytes_for(size),
                 hashes.chunk_list.hex(),
             )
-            await self._bucket.put(copy.key, data)
+            await self._uploads.put(copy.key, data)
             return copy
         copy_id = layout.new_id()
         # In this order, since an examination takes a record with no data for a lost copy.
-        await self._bucket.put(layout.data_key(copy_id), data)
+        await self._uploads.put(layout.data_key(copy_id), data)
         return await self._put_record(copy_id, size, hashes)
 
     async def _store_large(self, file: SourceFile) -> None:
@@ -206,16 +208,16 @@ class Storing:
         hasher = Hasher(file.bytes, lambda done: self._on_bytes(file.path, done))
         async with aclosing(hasher.tap(self._read(file, part_bytes, self._companion))) as parts:
             if file.bytes <= part_bytes:
-                await self._bucket.put(key, await anext(parts))
+                await self._uploads.put(key, await anext(parts))
             else:
-                await self._bucket.put_parts(key, parts, part_bytes, self._width)
+                await self._uploads.put_parts(key, parts, part_bytes, self._width)
         try:
             hashes = _as_stated(file, await hasher.result())
             twin = await self._look_up(hashes.sha256)
         except BaseException:
             # Whatever this leaves, a later purge clears.
             with suppress(WeightlineError, TimeoutError):
-                await within(self._bucket.delete(key), _CLEAN_UP_S)
+                await within(self._uploads.delete(key), _CLEAN_UP_S)
             raise
         if twin is None:
             return await self._put_record(copy_id, file.bytes, hashes, hint), hashes
@@ -225,7 +227,7 @@ class Storing:
     async def _drop_duplicate(self, key: str) -> None:
         """An own origin that has restarted no longer knows whose it is, so a later purge clears it."""
         with suppress(Denied):
-            await self._bucket.delete(key)
+            await self._uploads.delete(key)
 
     async def _put_record(
         self, copy_id: str, size: int, hashes: Hashes, hint: str | None = None, link: ObjectLink | None = None
@@ -242,7 +244,9 @@ class Storing:
         give_up_at = time.monotonic() + copy.bytes / _SLOWEST_CHECK_BYTES_PER_S
         while True:
             try:
-                return await self._bucket.put(copy.key, record)
+                return await (self._bucket if copy.kind is Kind.LINKED else self._uploads).put(
+                    copy.key, record
+                )
             except TooSlow:
                 if time.monotonic() > give_up_at:
                     raise

@@ -10,6 +10,7 @@ from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.leases import Lease
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.mirrors import Mirror, ScrubPlace, Stored
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.reasons import Code, Reason
 from weightline.records.retention import LastUse, Retention
@@ -84,6 +85,9 @@ LiveRecord = (
     | Team
     | NamedToken
     | LoggedChange
+    | Mirror
+    | Stored
+    | ScrubPlace
 )
 Record = LiveRecord | EndedStart | Request | Expiry | PurgedManifest
 

@@ -12,6 +12,7 @@ from weightline.records.deltas import Delta
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits, Wish
 from weightline.records.machines import Duty, MachineSpec, Node
 from weightline.records.manifests import Manifest
+from weightline.records.mirrors import Mirror, ScrubPlace, Stored
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds, PodRequest
 from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
@@ -153,6 +154,12 @@ class RecordDamage(Data, tag=True):
     version: str
     before: tuple[Damage, ...]
     found: tuple[Damage, ...]
+
+
+class RecordStores(Data, tag=True):
+    """A mirror's record is merged with the known one, and the others replace theirs."""
+
+    records: tuple[Mirror | Stored | ScrubPlace, ...]
 
 
 class Asker(Data):
@@ -466,6 +473,7 @@ Command = (
     | RevokeToken
     | NoteCleared
     | RecordDamage
+    | RecordStores
     | SetDeployment
     | ChangeDeployment
     | DeleteDeployment

@@ -90,7 +90,7 @@ class Version(Data, tag="version"):
     retired: bool = False
     purged: bool = False
     origin_broken: bool = False
-    """A file is gone or changed at the origin, so the copies on machines are the last."""
+    """A file is gone or changed at the origin and in any mirror, so the copies on machines are the last."""
     damage: tuple[Damage, ...] = ()
     """Which files. It is empty if that is not known yet."""
     archived: Archived | None = None

@@ -271,7 +271,7 @@ class VersionView(View):
     retired: bool
     purged: bool
     origin_broken: bool
-    """Whether the origin has lost or damaged one of its files."""
+    """Whether the origin has lost or damaged one of its files, and no mirror is known to have that."""
     folders: tuple[str, ...] = ()
     """The empty ones."""
     only_in: tuple[str, ...] = ()
@@ -293,6 +293,8 @@ class VersionView(View):
     """In this site. It is the present while a start has the version."""
     digest: str | None = None
     """A hash of its paths, sizes and SHA-256s, sent along with `files`. A start can state it."""
+    mirrored: bool = False
+    """Whether two stores have all of it."""
     unheard: tuple[str, ...] | UnsetType = UNSET
     """Sent only if a forced retirement has yet to reach these sites."""
     site: ItsSite = UNSET
@@ -335,6 +337,7 @@ class VersionBody(Body):
     retired: bool = False
     purged: bool = False
     origin_broken: bool = False
+    mirrored: bool = False
     last_used_at: float | None = None
     digest: str | None = None
     unheard: tuple[str, ...] = ()
@@ -355,6 +358,8 @@ class Purged(View):
     """The other clusters on the origin that still have the version, for which its files were left."""
     unheard: tuple[str, ...] = ()
     """The sites that have yet to hear of it."""
+    uncleared: tuple[str, ...] = ()
+    """The mirrors that will delete its files once they answer."""
 
 
 class MachineState(OpenEnum):

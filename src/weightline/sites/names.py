@@ -10,7 +10,7 @@ from weightline.catalog.archive import with_files
 from weightline.common.waiting import within
 from weightline.etcd.lasting import Lasting
 from weightline.origin.layout import Claim
-from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.policy.retention import latest_save
 from weightline.policy.sites.places import may_hold
@@ -77,7 +77,7 @@ class SharedNames:
     def __init__(
         self,
         sites: Sites,
-        origin: Origin,
+        origin: Stores,
         hearsay: Hearsay,
         lists: Callable[[], Awaitable[Mapping[str, Lasting]]],
         secure: Callable[[], Awaitable[None]],
@@ -251,6 +251,7 @@ class SharedNames:
         peers, now = nearest_trusted(self._sites), asyncio.get_running_loop().time
         rounds = [each for each in (peers[:ASKED_FIRST], peers[ASKED_FIRST:]) if each]
         asking = [] if self.is_guest else [asyncio.create_task(self._ask_origin(name))]
+        asking += [asyncio.create_task(self._ask_mirrors(name))] if self._origin.mirrors else []
         is_free, next_at, end_at = False, now() + ORIGIN_ALONE_S, now() + IMPORT_S
         was_claimed, silent = False, set(peers)
         try:
@@ -320,6 +321,16 @@ class SharedNames:
         except WeightlineError:
             return Finding()
         return Finding(claim, purged, purged)
+
+    async def _ask_mirrors(self, name: str) -> Finding:
+        """Only for what another site of the fleet has saved, and only once this one knows what is retired."""
+        if (taken := self._catalog.state.taken.get(name)) and not taken.tentative:
+            await asyncio.sleep(ORIGIN_ALONE_S)
+            with suppress(WeightlineError):
+                claim, purged = await self._origin.settled_claim(name, taken)
+                if claim and claim.site in self._sites.others() and self.hearsay.is_caught_up:
+                    return Finding(claim, purged, purged)
+        return Finding()
 
     async def _ask_site(self, site: str, search: Search, silent: set[str]) -> Finding:
         with suppress(WeightlineError):

@@ -8,7 +8,7 @@ from weightline.common.config import AgentConfig
 from weightline.common.rate_limiter import RateLimiter
 from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials
-from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.transfer.codec import FloatCodec
 from weightline.transfer.cores import CoreBudget
 from weightline.transfer.frames import PLAIN
@@ -37,7 +37,7 @@ class TransferContext:
         self.encodings = (PLAIN, codec.name) if codec else (PLAIN,)
         self.streams = Streams(Credentials(config.credentials), network, config.encrypt_transfers)
         self.prober = Prober(self.streams)
-        self.origin = Origin(config.origin, network)
+        self.origin = Stores(config.origin, network)
         self.cores = CoreBudget(config.transfer_cores)
         self.inbound = Inbound(config)
         self.origin_reader = OriginReader(self.origin, config.link_bytes_per_s, self.cores, self.inbound)

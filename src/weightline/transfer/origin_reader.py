@@ -22,7 +22,7 @@ from weightline.origin.hedging import Hedger
 from weightline.origin.layout import purged_key
 from weightline.origin.listing import exists
 from weightline.origin.proof import Prover
-from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.names import version_of
 from weightline.records.parts import part_manifests
@@ -83,7 +83,7 @@ class OriginReader:
 
     def __init__(
         self,
-        origin: Origin,
+        origin: Stores,
         link_bytes_per_s: float | None = None,
         cores: CoreBudget | None = None,
         inbound: Inbound | None = None,

@@ -76,12 +76,6 @@ def damaged(cache: SchedulerCache) -> list[str]:
     return [each.path for each in cache.version("m:1").damage]
 
 
-async def test_the_scrub_finds_rot_that_no_machine_has_met(origin, leader, monkeypatch):
-    origin.holding(FILES["a"]).write_bytes(bytes(200_000))
-    monkeypatch.setattr("weightline.controller.leader.audit.SCRUB_AFTER_S", -1.0)
-    await until(lambda: damaged(leader) == ["a"])
-
-
 async def test_one_rotten_file_has_the_others_read(origin, leader):
     for content in FILES.values():
         origin.holding(content).write_bytes(bytes(200_000))

@@ -40,7 +40,7 @@ class Fleet:
     ) -> None:
         self.settings = SchedulerSettings(**settings)
         self.origin_is_away = False
-        self.scheduler = Scheduler(self.settings, Random(1), origin_is_away=lambda: self.origin_is_away)
+        self.scheduler = Scheduler(self.settings, Random(1), origin_is_away=lambda _: self.origin_is_away)
         self._checker = CommitChecker()
         self.catalog, self.ended = self._checker.state, self._checker.ended
         self.now = 1_000_000.0
@@ -104,7 +104,7 @@ class Fleet:
         earlier = self.scheduler
         self.epoch += 1
         self.scheduler = Scheduler(
-            self.settings, Random(self.epoch), origin_is_away=lambda: self.origin_is_away
+            self.settings, Random(self.epoch), origin_is_away=lambda _: self.origin_is_away
         )
         self.scheduler.committed(self.generation, self.revision, self.now)
         self.scheduler.follow(self.catalog, self.now)

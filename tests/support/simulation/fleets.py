@@ -40,6 +40,7 @@ class SimulatedSite(Cluster):
         api = self._apis[controller.core] = controller.process.context.run(Api, controller.core)
         serve_lists(api)
         self._fleet.booted(controller.core)
+        self._fleet.on_controller(controller)
 
     @property
     def leader(self) -> Any:
@@ -97,6 +98,7 @@ class Fleet:
             for way in ((PROCESS.get().site, ORIGIN), (ORIGIN, PROCESS.get().site))
         )
         self.sites: dict[str, SimulatedSite] = {}
+        self.on_controller: Callable[[Any], None] = lambda _: None
 
     def booted(self, core: Core) -> None:
         """Called before each run of any controller takes its first step."""

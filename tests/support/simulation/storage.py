@@ -18,6 +18,7 @@ class MemoryStore:
     def __init__(self, on_write: Callable[[Process | None, str], None]) -> None:
         self.objects: dict[str, bytes] = {}
         self.is_away = False
+        self.delay_s: Callable[[], float] = lambda: 0.002
         self.is_cut_off: Callable[[], bool] = lambda: False
         self._on_write = on_write
 
@@ -25,7 +26,11 @@ class MemoryStore:
         await self._travel()
         if (data := self.objects.get(key)) is None:
             raise FileNotFoundError(key)
-        return SimpleNamespace(meta={"size": len(data)}, bytes_async=lambda: asyncio.sleep(0, data))
+        meta, part = (
+            {"size": len(data), "e_tag": data, "last_modified": 0},
+            data[slice(*options.get("range", [None]))],
+        )
+        return SimpleNamespace(meta=meta, bytes_async=lambda: asyncio.sleep(0, part))
 
     async def put_async(self, key: str, data: bytes, mode: str = "", **_: object) -> None:
         self._on_write(PROCESS.get(), key)
@@ -46,7 +51,7 @@ class MemoryStore:
             yield [{"path": key, "size": len(self.objects[key])} for key in keys]
 
     async def _travel(self) -> None:
-        await asyncio.sleep(0.002)
+        await asyncio.sleep(self.delay_s())
         if self.is_cut_off():
             await asyncio.sleep(3)
             raise ConnectionResetError("the origin does not answer")

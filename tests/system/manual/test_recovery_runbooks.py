@@ -29,8 +29,9 @@ def lose_the_controllers(hosts: Hosts) -> None:
 
 def keys_and_settings(origin: Path) -> dict[str, bytes]:
     """Every file of an origin's folder, other than what it stores."""
-    stored = origin / tomllib.loads((origin / "config.toml").read_text())["dir"]
-    files = (path for path in origin.rglob("*") if stored not in path.parents and path.is_file())
+    settings = tomllib.loads((origin / "config.toml").read_text())
+    stored = {origin / settings[key] for key in ("dir", "mirror_dir")}
+    files = (path for path in origin.rglob("*") if stored.isdisjoint(path.parents) and path.is_file())
     return {str(path.relative_to(origin)): path.read_bytes() for path in files}
 
 
@@ -62,7 +63,9 @@ def test_a_drill_and_then_a_takeover(hosts):
     (origin / "config.toml").write_text(f"# Edited.\n{(origin / 'config.toml').read_text()}")
     hosts.follow("install.md", "Make the keys", "Start the controllers")
     wanted = keys_and_settings(hosts.nodes.setup / "origin")
-    wanted |= {kept: (origin / kept).read_bytes() for kept in ("config.toml", "store-folder")}
+    wanted |= {
+        kept: (origin / kept).read_bytes() for kept in ("config.toml", "store-folder", "mirror-folder")
+    }
     hosts.follow("take-over.md")
     assert keys_and_settings(origin) == wanted
     hosts.follow("machines.md", "Enrol a machine again")

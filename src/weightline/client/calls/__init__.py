@@ -4,6 +4,7 @@ from weightline.client.calls.attachments import AttachmentCalls
 from weightline.client.calls.deployments import DeploymentCalls
 from weightline.client.calls.endpoints import EndpointCalls
 from weightline.client.calls.fleet import FleetCalls
+from weightline.client.calls.mirrors import MirrorCalls
 from weightline.client.calls.sites import SiteCalls
 from weightline.client.calls.starts import StartCalls
 from weightline.client.calls.teams import TeamCalls
@@ -14,6 +15,7 @@ class Client(
     DeploymentCalls,
     StartCalls,
     VersionCalls,
+    MirrorCalls,
     AttachmentCalls,
     EndpointCalls,
     FleetCalls,

@@ -2,15 +2,17 @@
 
 import json
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack, overload
 
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from weightline.client.calls.base import LONG_CALL_S, AnyPath, Caller, Reply, log, names_in, segment
+from weightline.client.calls.base import LONG_CALL_S, AnyPath, Reply, log, names_in, segment
+from weightline.client.calls.mirrors import MirrorCalls
 from weightline.records import views
 from weightline.records.headers import TERMS_HEADER
+from weightline.records.mirrors import MirrorView
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import RetentionBody, RetentionView
 from weightline.records.teams import TOKEN_PREFIX, TOKEN_UNKNOWN_AT_ORIGIN, OriginPass
@@ -51,7 +53,7 @@ class PublishOptions(TypedDict, total=False):
     on_progress: "Callable[[PublishProgress], None] | None"
 
 
-class VersionCalls(Caller):
+class VersionCalls(MirrorCalls):
     """Versions and copies."""
 
     _publishing: "tuple[Publisher, object] | None" = None
@@ -106,6 +108,7 @@ class VersionCalls(Caller):
                 version,
                 source,
                 saved=self._saved_version,
+                mirrors=self._mirrors_to_write,
                 terms=Terms(only_in=only_in, guests=guests, in_memory=in_memory),
                 commit=lambda files, folders, division, terms, patches: self.save_version(
                     version,
@@ -223,12 +226,13 @@ class VersionCalls(Caller):
         cluster, settings = reach.cluster, (reach.cluster, reach.authorities)
         if cluster.origin is None:
             raise WeightlineError(Code.BAD_CONFIG, "publishing needs a cluster file that names the `origin`")
-        # A bucket's certificate comes from a public authority, not from the cluster's.
-        ca_file = cluster.ca_file if cluster.origin.startswith("https:") else None
         token = cluster.origin_token or cluster.token
         given = self._origin_pass() or token
         if self._publishing is None or self._publishing[1] != settings:
-            self._publishing = Publisher(cluster.origin, given, ca_file, cluster.origin_options), settings
+            self._publishing = (
+                Publisher(cluster.origin, given, cluster.ca_file, cluster.origin_options),
+                settings,
+            )
         self._publishing[0].use(given)
         return self._publishing[0]
 
@@ -254,6 +258,12 @@ class VersionCalls(Caller):
                 "has the controllers' clock and write token"
             )
             raise WeightlineError.of(replace(error.reason, message=message)) from None
+
+    def _mirrors_to_write(self) -> list[MirrorView]:
+        """Controllers of release 0.8.0 have no such call. What a publisher does not write is copied later."""
+        with suppress(WeightlineError):
+            return self.mirrors(progress=False)
+        return []
 
     def _saved_version(self, version: str, terms: Terms | None) -> views.VersionView | None:
         stated = {TERMS_HEADER: json.dumps(to_builtins(terms))} if terms else {}

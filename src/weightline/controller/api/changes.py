@@ -50,6 +50,8 @@ ACTIONS: dict[str, tuple[str, type | UnionType | None]] = {
     "recover_versions": ("recover-versions", None),
     "replace_controller": ("replace-controller", None),
     "add_controller": ("add-controller", None),
+    "add_mirror": ("add-mirror", commands.RecordStores),
+    "remove_mirror": ("remove-mirror", commands.RecordStores),
     "set_team": ("team", commands.SetTeam),
     "make_token": ("token", commands.MakeToken),
     "revoke_token": ("revoke", commands.RevokeToken),

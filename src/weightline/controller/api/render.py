@@ -190,6 +190,7 @@ class Renderer:
             in_memory=version.terms.in_memory,
             last_used_at=self._last_use(version.name),
             digest=version.digest if with_files else None,
+            mirrored=self._core.mirrors.is_mirrored(version),
         )
 
     def _last_use(self, version: str) -> float | None:

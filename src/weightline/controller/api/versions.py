@@ -181,6 +181,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
                         other.reason.code, f"{error}; {other}", other.reason.cause
                     ) from None
             raise
+    await api.core.upkeep.after_save(version)
     return api.render.version(await api.whole_version(version))
 
 

@@ -1,14 +1,14 @@
 """Keeping the catalog's record of damage at the origin true.
 
-An agent's report or an examination flags a version, and machines then keep its copies. Only an examination
-clears the flag. Any controller examines on request, and the leader also goes through all versions slowly.
+An agent's report or an examination flags a version unless a mirror has the file, and machines then keep its
+copies. Only an examination clears the flag.
+Any controller examines on request, and the leader also goes through all versions slowly.
 """
 
 import asyncio
 import logging
 import random
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
-from contextlib import suppress
 
 from weightline.catalog.catalog import Catalog
 from weightline.origin import layout
@@ -34,9 +34,6 @@ FILE_PAUSE_S = 0.5
 MOST_VERSION_PAUSE_S = 300.0
 UNCACHED_A_ROUND = 20
 """How many versions with no copy each round examines. They come last, since no machine could rescue them."""
-SCRUB_BYTES_PER_S = 1024 * 1024
-SCRUB_AFTER_S = 3600.0
-"""Files that were uploaded more recently have only just been hashed."""
 SAVE_WAITS_S = 5.0
 VERIFY_BYTES = 20 * 1000**3
 VERIFY_UNCACHED = 200
@@ -69,6 +66,11 @@ class Audit:
         self.found_elsewhere: Callable[[], set[tuple[str, str]]] = set
         """The other sites' findings, in the form of `_heeded`."""
         self.site_with: Callable[[str], str | None] = lambda _: None
+        self.mirrored_among: Callable[[Version, Collection[str]], Awaitable[set[str]]] = lambda *_: (
+            asyncio.sleep(0, set())
+        )
+        self.on_suspected: Callable[[str, Collection[str]], None] = lambda *_: None
+        """Somebody has found these files of that version wanting, perhaps in a mirror."""
         self._origin = origin
         self._reports = reports
         self._catalog = catalog
@@ -98,7 +100,6 @@ class Audit:
                 self._heed_agents,
                 self._go_round,
                 self._read_the_rest,
-                self._scrub,
             ):
                 tasks.create_task(self._while_leading(step))
 
@@ -123,6 +124,9 @@ class Audit:
         """A restore drops the damage that was found since the backup, but the origin has its marks."""
         self._marks_due = True
 
+    def examine_soon(self, names: Iterable[str]) -> None:
+        self._due.update(names)
+
     def broken(self) -> list[Version]:
         versions = self._catalog.state.versions
         return [versions[name] for name in sorted(self._broken) if name in versions]
@@ -138,6 +142,8 @@ class Audit:
 
     def describe(self, name: str, damage: Sequence[Damage]) -> str:
         files = (shown(damage[0].path) + (" and other files" if damage[1:] else "")) if damage else "a file"
+        if name in self._catalog.state.stored and not self._catalog.state.versions[name].origin_broken:
+            return f"the origin has lost or damaged {files} of {name}, and is being mended from a mirror"
         if holders := self._catalog.state.holders.get(name) or self._catalog.state.writing_back(name):
             source = f"the copy on {min(holders)} (`weightline copies {name}` gives its path)"
         elif withdrawn := self._catalog.state.stopgaps(name):
@@ -203,7 +209,9 @@ class Audit:
     async def _record(self, version: Version, damage: list[Damage], unseen: Collection[str]) -> None:
         if unseen and _may_omit_files(version):
             return
-        damage = [*damage, *(each for each in version.damage if each.sha256 in unseen)]
+        mirrored = await self.mirrored_among(version, {each.sha256 for each in damage if each.marked})
+        damage = [each for each in damage if each.sha256 not in mirrored]
+        damage += [each for each in version.damage if each.sha256 in unseen]
         # Those that are not marked at the origin come first, since only this record keeps publishers off.
         found = tuple(sorted(damage, key=lambda each: (each.marked, each.path))[:MAX_DAMAGE])
         if (bool(found), found) != (version.origin_broken, version.damage):
@@ -290,6 +298,7 @@ class Audit:
         for name in await self._having(unread) if unread else ():
             # One version's record is enough, since it is passed on to the others.
             own = unread & {file.sha256 for file in self._files(name)}
+            self.on_suspected(name, own)
             if own and await self._try(name, own) is not None:
                 unread -= own
         return unread
@@ -386,19 +395,6 @@ class Audit:
     async def _read_the_rest(self) -> None:
         name = await self._to_read.get()
         await self._try(name, {file.sha256 for file in self._files(name)})
-
-    async def _scrub(self) -> None:
-        """Reads one file, since wrong bytes of the right size show in no other way."""
-        await asyncio.sleep(ROUND_PAUSE_S)
-        state, before = self._catalog.state, self._now() - SCRUB_AFTER_S
-        cached = self._cached()
-        if old := [name for name in cached if state.versions[name].published_at < before]:
-            name = random.choice(old)
-            file = random.choice(self._files(name))
-            with suppress(WeightlineError):
-                if await self.examine(name, [file.sha256], only=[file.sha256]):
-                    self._to_read.put_nowait(name)
-            await asyncio.sleep(file.bytes / SCRUB_BYTES_PER_S)
 
     def _files(self, name: str) -> tuple[FileEntry, ...]:
         """A restore may have taken the version away meanwhile."""

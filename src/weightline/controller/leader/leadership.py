@@ -82,7 +82,7 @@ class Leadership:
             self._settings = amend(self._settings)
         self._rng = rng
         self.entrances = Entrances(config.link_bytes_per_s, config.wan_bytes_per_s)
-        self.origin_is_away: Callable[[], bool] = lambda: False
+        self.origin_is_away: Callable[[str], bool] = lambda _: False
         self.scheduler = self._new_scheduler()
         self._clock = clock
         self._catalog = catalog
@@ -288,7 +288,7 @@ class Leadership:
 
     def _new_scheduler(self) -> Scheduler:
         rng = Random(self._rng.random())
-        return Scheduler(self._settings, rng, self.entrances, lambda: self.origin_is_away())
+        return Scheduler(self._settings, rng, self.entrances, lambda name: self.origin_is_away(name))
 
     def _rebuild(self) -> None:
         catalog, now = self._catalog, self._clock.now()

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
+from typing import Any
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -56,6 +57,7 @@ from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
 from weightline.records.levels import LEAST_LEVEL, too_old
 from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.mirrors import Mirror
 from weightline.records.orders import Orders
 from weightline.records.parts import copy_names
 from weightline.records.pods import PodAccess, PodRequest
@@ -154,8 +156,9 @@ class AgentSessions:
         self._invitations_left = 0
         self._invite_to = ""
         self._early_guidance: dict[str, Guidance] = {}
-        self._directory: tuple[tuple[str, ...], ...] = ((), (), ())
-        """The controllers' addresses, the barred ones and their URLs, as agents were last told."""
+        self._directory: tuple[Any, ...] = ((), (), ())
+        """The controllers and the mirrors, as the last Welcome gave them."""
+        self.mirrors: Callable[[], tuple[tuple[Mirror, ...], str]] = lambda: ((), "")
         self.revocations = Revocations()
         self._largest = LargestVersion()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -279,7 +282,7 @@ class AgentSessions:
             del self._leaving[next(iter(self._leaving))]
         addresses = tuple(member.address for member in self._catalog.members)
         urls = tuple(member.api for member in self._catalog.members)
-        directory = addresses, self._catalog.replica.barred, urls
+        directory = addresses, self._catalog.replica.barred, urls, *self.mirrors()
         if directory != self._directory:
             self._directory = directory
             for session in list(self._sessions.values()):
@@ -431,9 +434,7 @@ class AgentSessions:
         return machine
 
     def _welcome(self, session: _Session) -> None:
-        addresses, barred, urls = self._directory
-        generation = self._catalog.generation
-        session.channel.send(Welcome(generation, session.incarnation, addresses, barred, urls))
+        session.channel.send(Welcome(self._catalog.generation, session.incarnation, *self._directory))
 
     def _send_orders(self, session: _Session) -> None:
         catalog = self._catalog

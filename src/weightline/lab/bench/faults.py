@@ -107,8 +107,8 @@ class Faults:
         return [event.target]
 
     def _corrupt(self, names: list[str]) -> None:
-        if "origin" in names:
-            for path in OriginDisk(self._cluster.layout.disk("origin")).weights():
+        for store in (node.name for node in self._blueprint.of(Kind.ORIGIN) if node.name in names):
+            for path in OriginDisk(self._cluster.layout.disk(store)).weights():
                 flip_byte(path)
         if machines := [node for node in self._blueprint.of(Kind.AGENT) if node.name in names]:
             # Frozen, so that no copy is pinned between our look and our write.

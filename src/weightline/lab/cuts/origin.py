@@ -7,14 +7,16 @@ from weightline.common.config import OriginConfig
 from weightline.lab.cuts.switch import POLL_S, PartitionSwitch
 from weightline.origin.bucket import NODE_HEADER
 from weightline.origin.http_server import Reply, Request
+from weightline.origin.known_stores import FOLDER_NOTE
 from weightline.origin.server import StandIn
 
 
 class SwitchedOrigin(StandIn):
     """Waits for the switch before it looks at a request, and before each part of the answer."""
 
-    def __init__(self, config: OriginConfig) -> None:
-        super().__init__(config)
+    def __init__(self, config: OriginConfig, note: str = FOLDER_NOTE) -> None:
+        super().__init__(config, note)
+        self._device = config.dir  # In a lab, each node's folder stands for a disk.
         self._switch = PartitionSwitch(str(config.gate_file))
 
     def answer(self, request: Request) -> Reply | None:

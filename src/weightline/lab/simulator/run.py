@@ -35,6 +35,7 @@ from weightline.lab.workloads.model import (
 from weightline.lab.workloads.summary import Sample, Summary, summarize
 from weightline.policy.agent.room import SETTLED_S
 from weightline.policy.planner import PlannerSettings
+from weightline.records.mirrors import FIRST_NAME
 
 _DAY_S = 86_400
 _FULL_SHARE = 0.98
@@ -254,6 +255,8 @@ class _Player:
 
     def _inject(self, event: FaultEvent) -> None:
         kind, _, which = event.target.partition(":")
+        if kind == FIRST_NAME:
+            return
         if kind == ORIGIN:
             hit_origin(self._origin, self._saved, event, self._clock)
             return

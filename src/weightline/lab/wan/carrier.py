@@ -19,7 +19,7 @@ import uvloop
 
 from weightline.common.rate_limiter import RateLimiter
 from weightline.lab.addresses import LOCALHOST
-from weightline.lab.blueprint import Layout
+from weightline.lab.blueprint import Kind, Layout
 from weightline.lab.cuts.switch import PartitionSwitch
 from weightline.lab.wan.calls import Counts, Crossed, Via
 from weightline.lab.wan.links import Direction, Place, connect, new_socket
@@ -39,7 +39,7 @@ class Carrier:
         self._places = {
             _claimed_part(address): node.site or ORIGIN
             for node in blueprint.nodes
-            if node.site or node.name == ORIGIN
+            if node.site or node.role is Kind.ORIGIN
             for address in node.addresses.values()
         }
         self._crossed: Counter[tuple[str, str, str | None]] = Counter()

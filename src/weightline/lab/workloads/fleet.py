@@ -73,6 +73,8 @@ class Fleet(Data):
     """Simulator only: that time runs beside the fetch. The rival policies cannot do that."""
     far_origin: bool = False
     """The origin answers late and limits each connection, like a bucket. The simulator ignores it."""
+    mirror: bool = False
+    """A second store lies beside the origin, and is as fast. The simulator ignores it."""
     sites: tuple[Site, ...] = ()
     flow_bytes_per_s: Rate | None = None
     """The cap on one connection that leaves a site."""

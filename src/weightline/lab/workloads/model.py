@@ -19,7 +19,7 @@ from weightline.records.views import Priority
 
 Seconds = Annotated[float, Meta(ge=0)]
 Target = Annotated[
-    str, Meta(pattern=r"^((machine|rack|catalog):\d+|catalog:leader|origin|(site|member):.+)$")
+    str, Meta(pattern=r"^((machine|rack|catalog):\d+|catalog:leader|origin|mirror|(site|member):.+)$")
 ]
 Values = Literal["random", "bf16", "f16", "f32", "fp8"]
 Expectation = Literal["refused", "one-refused", "at-most-one", "answered"]
@@ -250,6 +250,7 @@ class Workload(Data):
             if isinstance(event, FaultEvent):
                 kind, _, which = event.target.partition(":")
                 known = sites if kind == "site" else labels if kind == "member" else {which}
+                known = set() if kind == "mirror" and not self.fleet.mirror else known
                 if which not in known or (kind in sizes and int(which) >= sizes[kind]):
                     yield f"the fault at {event.at_s} s names {event.target}, which the fleet lacks"
                 if event.expect:

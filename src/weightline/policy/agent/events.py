@@ -269,6 +269,12 @@ class DamageSuspected(Data):
     digest: str
 
 
+class StoreLacked(Data):
+    """A fetch found this file lost or wrong in a store, and turned to another."""
+
+    sha256: str
+
+
 class Confirming(Data):
     """A ConfirmElsewhere is still under way."""
 
@@ -502,6 +508,7 @@ Event = (
     | CapChanged
     | ForeignFilesMeasured
     | DamageSuspected
+    | StoreLacked
     | CopyMissed
     | WrongBytesServed
     | Confirming

@@ -358,6 +358,8 @@ class AgentState:
                 self.store.usage.count_foreign(event.bytes)
             case events.DamageSuspected():
                 self.verifier.suspect(event.digest, now)
+            case events.StoreLacked():
+                self.store.last_copies.found_lost([event.sha256], now)
             case events.WrongBytesServed():
                 if copy := self.store.usage.copies.get(event.version):
                     self.store.condemn(copy, f"a server's {event.path} does not match its checksum")

@@ -40,7 +40,8 @@ class SchedulerCache:
         self.format = CATALOG_FORMAT
         self.revision = 0
         self.epoch = 0
-        self.origin_is_away: Callable[[], bool] = lambda: False
+        self.origin_is_away: Callable[[str], bool] = lambda _: False
+        """For that version: a mirror that has it stands in."""
         self.defects = Defects(lambda: self.working_s)
         self.unloaded = Unloaded(self.state, lambda: self.working_s)
         self._stamps = 0

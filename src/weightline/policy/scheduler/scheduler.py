@@ -92,7 +92,7 @@ class Scheduler:
         settings: SchedulerSettings,
         rng: Random,
         entrances: Entrances | None = None,
-        origin_is_away: Callable[[], bool] = lambda: False,
+        origin_is_away: Callable[[str], bool] = lambda _: False,
     ) -> None:
         self._entrances = entrances or Entrances()
         self._settings = settings
@@ -314,6 +314,8 @@ class Scheduler:
                 versions.retire(cache, command)
             case commands.RecordDamage():
                 versions.record_damage(cache, command)
+            case commands.RecordStores():
+                versions.record_stores(cache, command)
             case commands.PurgeVersion():
                 versions.purge(cache, command)
             case commands.GiveConsent():

@@ -8,7 +8,15 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.retention import refuse_if_spared
 from weightline.policy.sites.places import may_hold, not_allowed, unknown_version
 from weightline.records.catalog import AWAITING_FACTS
-from weightline.records.commands import PurgeVersion, RecordDamage, RetireVersion, SaveVersion, WarmVersion
+from weightline.records.commands import (
+    PurgeVersion,
+    RecordDamage,
+    RecordStores,
+    RetireVersion,
+    SaveVersion,
+    WarmVersion,
+)
+from weightline.records.mirrors import Mirror
 from weightline.records.names import version_of
 from weightline.records.parts import part_names
 from weightline.records.reasons import Code, Reason, WeightlineError
@@ -81,6 +89,11 @@ def suspect(cache: SchedulerCache, name: str, reason: Reason) -> None:
     damage = (*(Damage(file.path, file.sha256) for file in named[:1]), *version.damage)
     if named or not version.origin_broken:
         cache.write(replace(version, origin_broken=True, damage=damage[:MAX_DAMAGE]))
+
+
+def record_stores(cache: SchedulerCache, command: RecordStores) -> None:
+    for each in command.records:
+        cache.write(each.merged(cache.state.mirrors.get(each.name)) if isinstance(each, Mirror) else each)
 
 
 def record_damage(cache: SchedulerCache, command: RecordDamage) -> None:

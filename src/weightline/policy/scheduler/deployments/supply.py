@@ -6,6 +6,7 @@ from weightline.policy.scheduler.deployments.census import Census
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.telemetry import work_on
 from weightline.records.deployments import NO_SOURCE
+from weightline.records.names import version_of
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import StartSpec, State
 
@@ -45,7 +46,7 @@ class Supply:
             waits = f"no replica is stopped for {copy}, since no machine has it and the origin"
             if (version := self._cache.state.holdable(copy)) and version.origin_broken:
                 return Reason(Code.ORIGIN_CHANGED, f"{waits} has lost a file of it", NO_SOURCE)
-            if self._cache.origin_is_away():
+            if self._cache.origin_is_away(version_of(copy)):
                 return Reason(Code.ORIGIN_UNAVAILABLE, f"{waits} does not answer")
         return None
 

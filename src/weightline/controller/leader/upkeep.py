@@ -1,0 +1,410 @@
+"""Keeping each version whole in every store: filling, mending, and clearing after a purge.
+
+For each version one site is in charge, and the others ask that one. Sites that are cut off from each
+other may both do it, which costs only a second copy.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
+from contextlib import suppress
+from functools import partial
+from itertools import islice
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from weightline.catalog.archive import with_files
+from weightline.common.chunks import Buffer
+from weightline.common.waiting import within
+from weightline.controller.leader.scrub import Scrub
+from weightline.controller.sessions.file_users import FileUsers
+from weightline.origin import mirroring
+from weightline.origin.bucket import Gone
+from weightline.origin.layout import Claim
+from weightline.origin.mirroring import files_of, sound_copies
+from weightline.origin.store import Origin
+from weightline.origin.stores import MirrorStore
+from weightline.origin.tasks import in_parallel
+from weightline.policy.sites.places import may_hold
+from weightline.policy.state import Transition
+from weightline.protocol.messages import ReadFile
+from weightline.records.base import Data
+from weightline.records.commands import RecordStores
+from weightline.records.deltas import all_stored
+from weightline.records.levels import MIRRORS_LEVEL
+from weightline.records.manifests import FileEntry
+from weightline.records.mirrors import Stored
+from weightline.records.parts import copy_names
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.rulings import Ruling, Taken
+from weightline.records.sites import ORIGIN
+from weightline.records.versions import Version
+from weightline.sites.calls import Call
+
+if TYPE_CHECKING:
+    from weightline.controller.core import Core
+
+POLL_S, IDLE_POLL_S = 0.2, 1.0
+RETRY_S = 5.0
+BACK_OFF_S = 1.0, 300.0
+LOOKS_AT_ONCE = 8
+CALLER_WAITS_S = 5.0
+REPLICATION_S = 3600.0
+"""A provider's replication has this long to bring a new version."""
+HOLDER_BYTES, HOLDERS_ASKED = 1024 * 1024, 3
+
+log = logging.getLogger(__name__)
+
+
+class Look(Data):
+    version: str
+    is_fresh: bool = False
+    """Otherwise its record will do."""
+    suspects: tuple[str, ...] = ()
+    """SHA-256s whose bytes it should read."""
+
+
+LOOK = Call("look_at_stores", Look, Stored)
+
+
+class Upkeep:
+    """Any controller may look at a version and record what it saw. The leader acts on those records."""
+
+    def __init__(self, core: "Core") -> None:
+        self._core = core
+        self._catalog, self._stores, self._mirrors = core.catalog, core.origin, core.mirrors
+        self._rng = core.sites.home.rng
+        self._file_users = FileUsers(core.catalog)
+        self._to_look: dict[str, set[str] | None] = {}
+        """With the files under suspicion, or with None if the record of the site in charge will do."""
+        self._to_mend: dict[str, None] = {}
+        self._to_fill: dict[str, None] = {}
+        self._to_hash: dict[str, None] = {}
+        self._waiting: dict[str, asyncio.TimerHandle] = {}
+        self._waited_s: dict[str, float] = {}
+        self._surveyed: object = None
+        core.sites.serve(LOOK, lambda _, asked: self._answer(asked))
+
+    async def run(self) -> None:
+        steps: list[Callable[[], Awaitable[None]]] = [
+            self._look_at_due,
+            (scrub := Scrub(self._core)).sample,
+            scrub.go_round,
+        ]
+        steps += [partial(self._work_on, queue) for queue in (self._to_mend, self._to_fill, self._to_hash)]
+        async with asyncio.TaskGroup() as tasks:
+            for step in steps:
+                tasks.create_task(self._while_leading(step))
+
+    def catalog_changed(self, transitions: list[Transition]) -> None:
+        for old, new in transitions if self._stores.mirrors and self._core.sites.home.leads else ():
+            if isinstance(new, Version):
+                if not isinstance(old, Version) or old.purged != new.purged:
+                    self._to_look.setdefault(new.name)
+                elif old.damage != new.damage:
+                    self.suspect(new.name, ())
+            elif isinstance(new, Stored):
+                self._queue(new)
+            elif isinstance(new, Ruling | Taken) and self._is_known(new.name):
+                self._to_look.setdefault(new.name)
+
+    def suspect(self, name: str, hashes: Iterable[str]) -> None:
+        if self._stores.mirrors:
+            self._to_look[name] = {*(self._to_look.get(name) or ()), *hashes}
+
+    async def after_save(self, name: str) -> None:
+        """So that the publisher hears whether it is mirrored. The leader looks in any case."""
+        if self._stores.mirrors:
+            with suppress(WeightlineError, TimeoutError):
+                await within(self.look(name), CALLER_WAITS_S)
+
+    async def after_purge(self, names: Collection[str]) -> tuple[str, ...]:
+        """Clears the mirrors that answer, and names the others."""
+        mirrors, give_up_at = self._mirrors.in_use, self._core.monotonic() + 6 * CALLER_WAITS_S
+        left = set[str]()
+        for name in names if mirrors else ():
+            stored = Stored(name, is_purged=True)
+            with suppress(WeightlineError, TimeoutError):
+                stored = await within(self.clear(name), give_up_at - self._core.monotonic())
+            left.update(stored.wanting(mirrors))
+        return tuple(each.name for each in mirrors if each.id in left)
+
+    async def mirrored_among(self, version: Version, hashes: Collection[str]) -> set[str]:
+        """Those of these files, which the origin has lost, that a mirror has. It sets off their mending."""
+        if not (hashes and self._stores.mirrors):
+            return set()
+        found, files = set[str](), [file for file in version.manifest.files if file.sha256 in hashes]
+        for mirror in (each for each in self._stores.mirrors if not each.is_away):
+            with suppress(Gone, WeightlineError):
+                found.update(await sound_copies(mirror, files))
+        await self.after_save(version.name)
+        return found
+
+    async def look(self, name: str, suspects: Collection[str] = (), is_fresh: bool = True) -> Stored:
+        """Records which stores have all of the version. What is known of one that is away stays."""
+        known = self._catalog.state.stored.get(name) or Stored(name)
+        claim = await self.claim_of(name)
+        only_in = claim.terms.only_in
+        if other := self._mirrors.site_in_charge(only_in):
+            asked = Look(name, is_fresh, tuple(suspects))
+            return await self._record(await self._core.sites.ask(other, LOOK, asked, 6 * CALLER_WAITS_S))
+        if self.is_purged(name):
+            return await self._record(
+                known if known.is_purged else Stored(name, only_in=only_in, is_purged=True)
+            )
+        files, is_hashed, problems = files_of(claim), True, list[str]()
+
+        async def is_whole(store: Origin) -> bool:
+            nonlocal is_hashed
+            try:
+                self.require_present(store)
+                # Held first, so that no other version's purge takes a file that has been seen.
+                if store is not self._stores and not await store.hold_again(claim):
+                    return False
+                copies = await sound_copies(store, files, suspects)
+                if len(copies) < len(files):
+                    return False
+                if store is not self._stores:
+                    await store.mend_claim(claim)
+                is_hashed &= all(mirroring.is_hashed(store, copy) for copy in copies.values())
+                return True
+            except (Gone, WeightlineError) as error:
+                is_hashed = False
+                problems.append(str(error))
+                return store.id in known.whole_in or (store is self._stores and not known.bytes)
+
+        stores = self.stores_for(claim)
+        whole = tuple(s.id for s, has in zip(stores, await in_parallel(is_whole, stores), strict=True) if has)
+        problem = "" if len(whole) == len(stores) else known.problem or next(iter(problems), "")
+        return await self._record(
+            Stored(name, claim.manifest.bytes, only_in, whole, is_hashed, problem=problem)
+        )
+
+    async def _answer(self, asked: Look) -> Stored:
+        known = self._catalog.state.stored.get(asked.version)
+        if self._mirrors.site_in_charge(
+            known.only_in if known else (await self.claim_of(asked.version)).terms.only_in
+        ):
+            raise WeightlineError(Code.CONFLICT, f"another site looks after {asked.version}")
+        if asked.suspects:
+            self.suspect(asked.version, asked.suspects)
+        return known if known and not asked.is_fresh else await self.look(asked.version)
+
+    async def _while_leading(self, step: Callable[[], Awaitable[None]]) -> None:
+        core = self._core
+        while True:
+            await asyncio.sleep(POLL_S if core.sites.home.leads and self._stores.mirrors else IDLE_POLL_S)
+            try:
+                is_barred = self._catalog.recovering or core.names.is_guest or core.recovery.is_drill
+                if core.sites.home.leads and self._mirrors.are_understood and not is_barred:
+                    await step()
+            except (Gone, WeightlineError) as error:
+                log.info("cannot look after the stores just now: %s", error)
+                await asyncio.sleep(RETRY_S)
+            except Exception:  # Nothing that a store answers may stop the controller.
+                log.exception("the upkeep of the stores failed")
+                await asyncio.sleep(RETRY_S)
+
+    async def _look_at_due(self) -> None:
+        state, stores = self._catalog.state, self._stores
+        present = [each.id for each in stores.every if not self._is_away(each)]
+        if (
+            occasion := (self._core.sites.home.term, present, self._mirrors.site_in_charge(()))
+        ) != self._surveyed:
+            self._surveyed, self._waited_s = occasion, {}
+            for name in self.names() if stores.mirrors else ():
+                if (known := state.stored.get(name)) is None or not self._is_settled(known):
+                    self._to_look.setdefault(name)
+        due = {name: self._to_look.pop(name) for name in list(islice(self._to_look, 32 * LOOKS_AT_ONCE))}
+
+        async def look(name: str) -> None:
+            if timer := self._waiting.pop(name, None):
+                timer.cancel()
+            try:
+                if self._stores.mirrors and self._is_known(name):
+                    self._queue(await self.look(name, due[name] or (), due[name] is not None))
+            except (Gone, WeightlineError) as error:
+                log.info("cannot look at %s in the stores: %s", name, error)
+                self._retry(name)
+
+        await in_parallel(look, due, LOOKS_AT_ONCE)
+
+    def _queue(self, stored: Stored) -> None:
+        name, state = stored.name, self._catalog.state
+        if self._is_settled(stored):
+            self._waited_s.pop(name, None)
+        elif name in self._waiting:
+            return
+        # Only this site can reach its own machines, which may have the last copy.
+        elif self._mirrors.site_in_charge(stored.only_in) and not (
+            not stored.whole_in and state.holding_any(name)
+        ):
+            self._retry(name)
+        elif not (wanting := stored.wanting(self._mirrors.in_use)):
+            self._to_hash[name] = None
+        else:
+            (self._to_mend if ORIGIN in wanting or self.is_purged(name) else self._to_fill)[name] = None
+
+    def _retry(self, name: str) -> None:
+        if name not in self._waiting:
+            self._waited_s[name] = wait_s = min(
+                2 * self._waited_s.get(name, BACK_OFF_S[0] / 2), BACK_OFF_S[1]
+            )
+            self._waiting[name] = asyncio.get_running_loop().call_later(
+                wait_s, self._to_look.setdefault, name
+            )
+
+    async def _work_on(self, queue: dict[str, None]) -> None:
+        while queue and self._core.sites.home.leads:
+            name = next(iter(queue))
+            try:
+                await (self.clear(name) if self.is_purged(name) else self._copy(name, queue is self._to_hash))
+            except (Gone, WeightlineError) as error:
+                log.info("cannot bring %s up to date in the stores: %s", name, error)
+            finally:
+                del queue[name]
+            if stored := self._catalog.state.stored.get(name):
+                is_to_hash = queue is not self._to_hash and not stored.wanting(self._mirrors.in_use)
+                self._queue(stored) if is_to_hash or self._is_settled(stored) else self._retry(name)
+
+    async def _copy(self, name: str, only_hash: bool) -> None:
+        claim, known, problems = await self.claim_of(name), self._catalog.state.stored[name], list[str]()
+        stores = self.stores_for(claim)
+        is_new = self._core.now() < claim.at + REPLICATION_S
+        for store in stores if may_hold(self._core.sites.me, claim.terms) else ():
+            try:
+                self.require_present(store)
+                if only_hash:
+                    await mirroring.hash_once(store, files_of(claim))
+                elif store.id in known.whole_in or (
+                    is_new and isinstance(store, MirrorStore) and store.record.replicated
+                ):
+                    continue
+                elif not await self._copy_to(store, claim):
+                    problems.append("another cluster has purged it")
+            except (Gone, WeightlineError) as error:
+                problems.append(
+                    f"{store.bucket.access.url} answers 404" if isinstance(error, Gone) else str(error)
+                )
+        stored = await self.look(name)
+        await self._record(replace(stored, problem=next(iter(problems), "")))
+        if ORIGIN not in known.whole_in and name in self._catalog.state.versions:
+            await self._core.audit.examine(name)
+
+    async def _copy_to(self, store: Origin, claim: Claim) -> bool:
+        name, present = (
+            claim.manifest.version,
+            [each for each in self._stores.every if not self._is_away(each)],
+        )
+        # An origin that was emptied or set back has lost its own marks.
+        for other in (each for each in present if each is not store):
+            with suppress(WeightlineError):
+                if await other.is_purged(name):
+                    return False
+        sources, trouble = sorted(present, key=lambda each: each is store), None
+        try:
+            is_wanted = await mirroring.copy_in(store, claim, sources, list(self._holders_of(name)))
+        except WeightlineError as error:
+            trouble = error
+        # A purge leaves its mark before it looks for files, so it may have missed those just written.
+        if await store.is_purged(name):
+            await self._clear_in(store, claim)
+            return False
+        if trouble:
+            raise trouble
+        if is_wanted:
+            await store.mend_claim(claim)
+        return is_wanted
+
+    def _holders_of(self, name: str) -> Iterator[mirroring.Source]:
+        async def read(machine: str, copy: str, file: FileEntry, offset: int, length: int) -> Buffer:
+            data = bytearray()
+            for at in range(offset, offset + length, HOLDER_BYTES):
+                asked = ReadFile(copy, file.path, at, min(HOLDER_BYTES, offset + length - at))
+                try:
+                    data += (await within(self._core.ask(machine, asked), 6 * CALLER_WAITS_S)).data
+                except TimeoutError:
+                    raise WeightlineError(Code.STALLED, f"{machine} does not answer") from None
+            return data
+
+        state = self._catalog.state
+        for copy in copy_names(state.versions[name]) if name in state.versions else ():
+            able = (n for n in state.holders.get(copy, ()) if state.machines[n].spec.level >= MIRRORS_LEVEL)
+            yield from (partial(read, machine, copy) for machine in islice(able, HOLDERS_ASKED))
+
+    async def clear(self, name: str, again: bool = False) -> Stored:
+        """The origin's mark shows that no other cluster needs the files. It alone would not be enough."""
+        claim, known = await self.claim_of(name), self._catalog.state.stored.get(name)
+        cleared, problem = set(known.cleared_in if known else ()), ""
+        is_decided = self.is_purged(name) and (cleared or await self._stores.is_purged(name))
+        for mirror in (
+            each for each in self._stores.mirrors if is_decided and (again or each.id not in cleared)
+        ):
+            try:
+                self.require_present(mirror)
+                await self._clear_in(mirror, claim)
+                cleared.add(mirror.id)
+            except (Gone, WeightlineError) as error:
+                problem = str(error)
+        stored = Stored(name, 0, claim.terms.only_in, (), False, True, tuple(sorted(cleared)), problem)
+        return await self._record(stored)
+
+    async def claim_of(self, name: str) -> Claim:
+        state = self._catalog.state
+        if version := state.versions.get(name):
+            return Claim.of(await with_files(self._catalog, version))
+        if name in state.taken and (claim := (await self._stores.settled_claim(name, state.taken[name]))[0]):
+            return claim
+        raise WeightlineError(Code.UNKNOWN_VERSION, f"no store that answers has a record of {name}")
+
+    async def _record(self, stored: Stored) -> Stored:
+        if self._catalog.state.stored.get(stored.name) != stored:
+            await self._core.submit(RecordStores((stored,)))
+        return stored
+
+    def names(self) -> list[str]:
+        """With those that this site has never used, if it is the one that looks after them."""
+        state = self._catalog.state
+        return list(
+            {**state.versions, **state.stored, **({} if self._mirrors.site_in_charge(()) else state.taken)}
+        )
+
+    def _is_known(self, name: str) -> bool:
+        state = self._catalog.state
+        if name in state.versions or name in state.stored:
+            return True
+        return (
+            name in state.taken and not state.taken[name].tentative and not self._mirrors.site_in_charge(())
+        )
+
+    def is_purged(self, name: str) -> bool:
+        """By this site's record of the version if it has one, since a ruling waits there for its servers."""
+        state = self._catalog.state
+        record = state.versions.get(name) or state.rulings.get(name)
+        return bool(record and record.purged)
+
+    def _is_settled(self, stored: Stored) -> bool:
+        is_current = stored.is_purged or not self.is_purged(stored.name)
+        return (
+            is_current and (stored.is_purged or stored.is_hashed) and not stored.wanting(self._mirrors.in_use)
+        )
+
+    def stores_for(self, claim: Claim) -> list[Origin]:
+        return [
+            self._stores,
+            *(each for each in self._stores.mirrors if each.record.admits(claim.terms.only_in)),
+        ]
+
+    async def _clear_in(self, store: Origin, claim: Claim) -> None:
+        """The catalog's versions are spared even if the store has lost their holds."""
+        manifest = all_stored(claim.manifest, claim.delta)
+        uses = await self._file_users.of({file.sha256 for file in manifest.files})
+        await store.clear(manifest, {file.sha256 for version, file in uses if version != manifest.version})
+
+    def _is_away(self, store: Origin) -> bool:
+        return store.is_away if isinstance(store, MirrorStore) else self._core.origin_probe.has_failed
+
+    def require_present(self, store: Origin) -> None:
+        if self._is_away(store):
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{store.bucket.access.url} does not answer")

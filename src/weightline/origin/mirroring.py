@@ -1,0 +1,195 @@
+"""Copying a version into a store, and checking a store that is to be a mirror.
+
+A copy follows the protocol of a publish: a hold, then objects under fresh ids, and then a look for a purge's
+mark. A purge leaves that mark before it looks for objects, so whichever comes second deletes them.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
+from contextlib import suppress
+from functools import partial
+
+from msgspec import msgpack
+
+from weightline.common.chunks import HASH_BYTES, MAX_CHUNK_BYTES, Buffer, digest_of, hash_chunks
+from weightline.origin import layout
+from weightline.origin.bucket import Gone
+from weightline.origin.examiner import Examiner
+from weightline.origin.layout import Claim, Kind, Record, StoredCopy
+from weightline.origin.listing import exists, leave_witness, whole_sizes
+from weightline.origin.store import Origin
+from weightline.origin.stores import MirrorStore, read_range
+from weightline.origin.tasks import in_parallel
+from weightline.records.deltas import all_stored
+from weightline.records.manifests import FileEntry
+from weightline.records.names import shown
+from weightline.records.reasons import Code, WeightlineError
+
+Source = Callable[[FileEntry, int, int], Awaitable[Buffer]]
+"""Gives a file's bytes at an offset, which may be wrong."""
+
+PART_BYTES = 8 * 1024 * 1024
+_MAX_PARTS = 9_000
+_FILES_AT_ONCE, _PARTS_AT_ONCE = 4, 4
+
+
+def files_of(claim: Claim) -> list[FileEntry]:
+    """Each of its contents once, with those of its delta."""
+    return list({file.sha256: file for file in all_stored(claim.manifest, claim.delta).files}.values())
+
+
+async def sound_copies(
+    store: Origin,
+    files: Sequence[FileEntry],
+    read: Collection[str] = (),
+    on_read: Callable[[int], Awaitable[None]] | None = None,
+) -> dict[str, StoredCopy]:
+    """By SHA-256. Sizes are compared, and those in `read` are hashed, which marks a damaged copy."""
+    found, examiner = (
+        await store.copies.find([file.sha256 for file in files]),
+        Examiner(store.bucket, store.copies),
+    )
+    examiner.on_read = on_read or examiner.on_read
+
+    async def choose(file: FileEntry) -> StoredCopy | None:
+        # A link that a provider has replicated leads to the same object as the origin's.
+        is_mirror = isinstance(store, MirrorStore)
+        copies = [
+            c
+            for c in found[file.sha256]
+            if c.digest == file.digest and not (is_mirror and c.kind is Kind.LINKED)
+        ]
+        while copy := await store.copies.dependable(copies):
+            if file.sha256 not in read or await examiner.confirms(copy):
+                return copy
+            copies.remove(copy)
+        return None
+
+    return {copy.sha256: copy for copy in await in_parallel(choose, files, 8) if copy}
+
+
+async def hash_once(store: Origin, files: Sequence[FileEntry]) -> None:
+    """Reads back the copies that have never been read, and leaves a mark beside each that is right."""
+    copies = await sound_copies(store, files)
+    unread = {sha256 for sha256, copy in copies.items() if not is_hashed(store, copy)}
+
+    async def read(file: FileEntry) -> None:
+        if copy := (await sound_copies(store, [file], unread)).get(file.sha256):
+            await store.bucket.put(copy.hashed_key(store.id), b"")
+
+    await in_parallel(read, (file for file in files if file.sha256 in unread), _FILES_AT_ONCE)
+
+
+def is_hashed(store: Origin, copy: StoredCopy) -> bool:
+    """Or it lies in somebody else's bucket, where that would count for nothing."""
+    return copy.kind is Kind.LINKED or store.id in copy.hashed_in
+
+
+async def copy_in(store: Origin, claim: Claim, stores: Sequence[Origin], holders: Sequence[Source]) -> bool:
+    """Gives the store the files that it lacks. False if it is being purged there; look afterwards too."""
+    if not await store.hold_again(claim):
+        return False
+    files = files_of(claim)
+    sound, troubles = await sound_copies(store, files), list[WeightlineError]()
+
+    async def copy(file: FileEntry) -> None:
+        try:
+            await _copy_file(store, file, stores, holders)
+        except _NoSource as error:
+            troubles.append(error)
+
+    await in_parallel(copy, (file for file in files if file.sha256 not in sound), _FILES_AT_ONCE)
+    if troubles:
+        raise troubles[0]
+    return True
+
+
+class _NoSource(WeightlineError):
+    """It keeps no other file from being copied."""
+
+
+async def _copy_file(
+    store: Origin, file: FileEntry, stores: Sequence[Origin], holders: Sequence[Source]
+) -> None:
+    sources: list[Source] = [*(partial(read_range, each) for each in stores), *holders]
+    chunk_list = None
+    for each in stores:
+        with suppress(WeightlineError):
+            chunk_list = chunk_list or await Origin.chunk_list(each, file)
+    # Without a chunk list only a whole file can be checked, so sources cannot make up for each other.
+    for some in [sources] if chunk_list is not None else [[each] for each in sources]:
+        with suppress(_NoSource):
+            return await _upload(store, file, some, chunk_list)
+    raise _no_source(file)
+
+
+async def _upload(store: Origin, file: FileEntry, sources: list[Source], chunk_list: bytes | None) -> None:
+    part_bytes = max(PART_BYTES, (file.bytes // _MAX_PARTS // MAX_CHUNK_BYTES + 1) * MAX_CHUNK_BYTES)
+    copy_id, hashes = layout.new_id(), bytearray()
+
+    async def read(offset: int) -> tuple[Buffer, bytes] | None:
+        for source in [*sources]:
+            with suppress(WeightlineError):
+                data = await source(file, offset, length := min(part_bytes, file.bytes - offset))
+                found = await asyncio.to_thread(hash_chunks, data, file.chunk_bytes)
+                at = offset // file.chunk_bytes * HASH_BYTES
+                if len(data) == length and (chunk_list is None or chunk_list.startswith(found, at)):
+                    return data, found
+            sources.sort(key=lambda each: each is source)
+        return None
+
+    async def parts() -> AsyncIterator[Buffer]:
+        offsets = range(0, file.bytes, part_bytes)
+        for first in range(0, len(offsets), _PARTS_AT_ONCE):
+            for part in await in_parallel(read, offsets[first : first + _PARTS_AT_ONCE]):
+                if part is None:
+                    raise _no_source(file)
+                hashes.extend(part[1])
+                yield part[0]
+        if digest_of(hashes) != file.digest:
+            raise _no_source(file)
+
+    is_inline, key = file.bytes <= file.chunk_bytes, layout.data_key(copy_id)
+    if file.bytes > part_bytes:
+        await store.bucket.put_parts(key, parts(), part_bytes, _PARTS_AT_ONCE)
+    else:
+        data = b"".join([part async for part in parts()])
+        if not is_inline:
+            await store.bucket.put(key, data)
+    kind, stated = (Kind.INLINE, hashes.hex()) if is_inline else (Kind.STORED, file.digest)
+    copy = StoredCopy(file.sha256, kind, copy_id, file.bytes, file.chunk_bytes, stated)
+    await store.bucket.put(copy.key, data if is_inline else msgpack.encode(Record(bytes(hashes))))
+
+
+def _no_source(file: FileEntry) -> _NoSource:
+    return _NoSource(Code.ORIGIN_CHANGED, f"no store or machine that answers has {shown(file.path)} right")
+
+
+async def check_mirror(mirror: MirrorStore, stores: Sequence[Origin], clusters: Collection[str]) -> None:
+    """Raises unless it takes writes, is no other fleet's, and is none of `stores`, the origin first."""
+    url, probe = mirror.record.url, f"{layout.FORMAT}/probes/{layout.new_id()}"
+    try:
+        theirs, ours = await in_parallel(_clusters_in, (mirror, stores[0]))
+        if theirs and theirs.isdisjoint({*ours, *clusters}):
+            raise WeightlineError(Code.CONFLICT, f"{url} is another fleet's store; choose a new prefix")
+        await mirror.bucket.put(probe, content := probe.encode())
+        try:
+            if await mirror.bucket.get(probe) != content:
+                raise WeightlineError(Code.BAD_REQUEST, f"{url} does not keep what is written to it")
+            for store in stores:
+                if store.id != mirror.id and await exists(store.bucket, probe):
+                    same = f"mirror {store.record.name}" if isinstance(store, MirrorStore) else "the origin"
+                    raise WeightlineError(Code.CONFLICT, f"{url} is {same} itself, and not a further store")
+        finally:
+            await mirror.bucket.delete(probe)
+        await in_parallel(
+            lambda cluster: mirror.bucket.put(f"{layout.MIRRORS}/{cluster}/added", b""), clusters
+        )
+        await leave_witness(mirror.bucket)
+    except Gone:
+        raise WeightlineError(Code.BAD_REQUEST, f"{url} answers 404; check that it exists") from None
+
+
+async def _clusters_in(store: Origin) -> set[str]:
+    listings = await in_parallel(partial(whole_sizes, store.bucket), (layout.CATALOGS, layout.MIRRORS))
+    return {key.split("/")[2] for keys in listings for key in keys}

@@ -1,0 +1,322 @@
+"""The origin together with its mirrors. Only reads know of those: every other call is the origin's alone."""
+
+import asyncio
+import json
+import logging
+import math
+import os
+import time
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Sequence
+from contextlib import aclosing, suppress
+from copy import copy as shallow_copy
+from typing import Any, Self
+
+from weightline.common.chunks import HASH_BYTES, Buffer, hash_chunks
+from weightline.common.config import OriginAccess
+from weightline.common.waiting import within
+from weightline.net.network import Network
+from weightline.origin.errors import Gone
+from weightline.origin.layout import Claim
+from weightline.origin.store import Origin
+from weightline.records.manifests import FileEntry
+from weightline.records.mirrors import Mirror
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.rulings import Taken
+
+KEYS_VARIABLE = "WEIGHTLINE_MIRROR_KEYS"
+LATE_S = 0.3
+"""A range that has taken this long is asked of the next store too."""
+RACE_EVERY_S = 3.0
+"""Bounds what is read twice: to race a late store, and to see whether one that was given up is back."""
+SHUN_S = 60.0
+ANSWER_S = 2.0
+
+log = logging.getLogger(__name__)
+
+
+class MirrorStore(Origin):
+    def __init__(
+        self, record: Mirror, origin: OriginAccess, network: Network | None, token: str | None
+    ) -> None:
+        """Weightline's own stores all take the origin's tokens and authority."""
+        is_own = record.url.startswith(("http:", "https:"))
+        access = OriginAccess(
+            url=record.url,
+            options=record.options | _keys_for(record.name),
+            token_file=origin.token_file if is_own else None,
+            ca_file=origin.ca_file,
+        )
+        super().__init__(access, network, token=token)
+        self.record, self.id = record, record.id
+        self.is_away = False
+        """As its user last saw it, who then does not wait for it."""
+
+
+class Stores(Origin):
+    """Reads from whichever store delivers. All that it gives is checked by the caller, as the origin's is."""
+
+    def __init__(
+        self, access: OriginAccess, network: Network | None = None, *, token: str | None = None
+    ) -> None:
+        super().__init__(access, network, token=token)
+        self.on_lost: Callable[[str], object] = lambda _: None
+        """Hears the SHA-256 of a file that the origin lacks, or that any store has wrong."""
+        self._network = network
+        self._mirrors: list[MirrorStore] = []
+        self._preferred: list[Origin] = [self]
+        self._leading: Origin = self
+        self._race_at = self._trial_at = self._took_s = 0.0
+        self._trial: asyncio.Task[None] | None = None
+        self._shunned: dict[tuple[str, str], float] = {}
+        """By a store's id and a file's digest: when it lacked that, or had it wrong."""
+
+    @property
+    def mirrors(self) -> list[MirrorStore]:
+        return self._mirrors
+
+    @property
+    def every(self) -> list[Origin]:
+        return [self, *self._mirrors]
+
+    def follow(self, records: Iterable[Mirror], first: str = "") -> None:
+        """`first` names the mirror to try before the origin. Any thread may call it."""
+        known = {each.id: each for each in self._mirrors}
+        mirrors = []
+        for record in records:
+            mirrors.append(mirror := known.get(record.id) or self.open(record))
+            mirror.record = record
+        self._mirrors = mirrors
+        preferred = [*(each for each in mirrors if each.record.name == first), self, *mirrors]
+        if (preferred := list(dict.fromkeys(preferred))) != self._preferred:
+            self._preferred, self._leading = preferred, preferred[0]
+
+    def open(self, record: Mirror) -> MirrorStore:
+        mirror = MirrorStore(record, self.bucket.access, self._network, self.bucket.given_token)
+        mirror.bucket.check_writable = lambda: self.bucket.check_writable()
+        return mirror
+
+    def with_mirrors(self, records: Iterable[Mirror]) -> Self:
+        """The same origin and connections, for one of several callers that have mirrors of their own."""
+        twin = shallow_copy(self)
+        twin._mirrors = []
+        twin.follow(records)
+        return twin
+
+    async def settled_claim(self, name: str, taken: Taken) -> tuple[Claim | None, bool]:
+        """From any store, since the sites' votes show the right one. With whether it is purged there."""
+
+        async def claim_in(store: Origin) -> tuple[Claim | None, bool]:
+            with suppress(WeightlineError):
+                return await store.claim_of(name), await store.is_purged(name)
+            return None, False
+
+        asking = [] if taken.tentative else [asyncio.create_task(claim_in(each)) for each in self.every]
+        try:
+            for answer in asyncio.as_completed(asking):
+                claim, is_purged = await answer
+                if claim and claim.taken.agrees_with(taken):
+                    return claim, is_purged
+        finally:
+            _drop(*asking)
+        return None, False
+
+    async def hashed_apart(self, files: Sequence[FileEntry]) -> list[Origin]:
+        """Stores on different devices that answer, and have had their own copy of each file hashed."""
+        wanted = {file.sha256: file.digest for file in files if file.bytes}
+
+        async def device_of(store: Origin) -> str | None:
+            with suppress(Gone, WeightlineError, TimeoutError):
+                async with asyncio.timeout(ANSWER_S + len(wanted) / 1000):
+                    found, device = await asyncio.gather(store.copies.find(wanted), store.device())
+                for sha256, copies in found.items():
+                    fit = (each for each in copies if each.digest == wanted[sha256] and not each.unfit)
+                    if not any(store.id in each.hashed_in for each in fit):
+                        return None
+                return device
+            return None
+
+        stores = self.every if self._mirrors else []
+        devices = zip(await asyncio.gather(*map(device_of, stores)), stores, strict=True)
+        return list({device: store for device, store in reversed([*devices]) if device}.values())[::-1]
+
+    def read(
+        self,
+        file: FileEntry,
+        offset: int,
+        length: int,
+        at_once: bool = False,
+        on_head: Callable[[], object] = lambda: None,
+    ) -> AsyncGenerator[Buffer]:
+        read = self._read_from_any if self._mirrors and length else super().read
+        return read(file, offset, length, at_once, on_head)
+
+    async def chunk_list(self, file: FileEntry) -> bytes:
+        if not self._mirrors:
+            return await super().chunk_list(file)
+        waiting, errors = self._order(file), dict[Origin, WeightlineError]()
+        asking: dict[asyncio.Task[bytes], Origin] = {}
+        try:
+            while waiting or asking:
+                if waiting:
+                    store = waiting.pop(0)
+                    asking[asyncio.create_task(Origin.chunk_list(store, file))] = store
+                patience_s = LATE_S if waiting else None
+                done, _ = await asyncio.wait(asking, timeout=patience_s, return_when="FIRST_COMPLETED")
+                for task in done:
+                    store = asking.pop(task)
+                    try:
+                        return task.result()
+                    except WeightlineError as error:
+                        errors[store] = self._failed(store, file, error)
+        finally:
+            _drop(*asking)
+        raise self._cause(errors)
+
+    async def prefer_right_copy(self, file: FileEntry, chunk: int) -> None:
+        async def check(store: Origin) -> None:
+            with suppress(Gone, WeightlineError):
+                await Origin.prefer_right_copy(store, file, chunk)
+                offset = chunk * file.chunk_bytes
+                data = await read_range(store, file, offset, min(file.chunk_bytes, file.bytes - offset))
+                found = hash_chunks(data, file.chunk_bytes)
+                if not (await self.chunk_list(file)).startswith(found, chunk * HASH_BYTES):
+                    self._shun(store, file)
+                    self.on_lost(file.sha256)
+
+        await (
+            asyncio.gather(*map(check, self.every))
+            if self._mirrors
+            else super().prefer_right_copy(file, chunk)
+        )
+
+    def forget_copies(self) -> None:
+        for store in self.every:
+            Origin.forget_copies(store)
+
+    async def _read_from_any(
+        self, file: FileEntry, offset: int, length: int, at_once: bool, on_head: Callable[[], object]
+    ) -> AsyncGenerator[Buffer]:
+        self._try_preferred(file, offset, length)
+        untried, errors = self._order(file), dict[Origin, WeightlineError]()
+        while untried:
+            store, began_at = untried.pop(0), time.monotonic()
+            pieces = Origin.read(store, file, offset, length, at_once, on_head)
+            if untried:
+                pieces = self._race(pieces, store, untried[0], file, offset, length, on_head)
+            try:
+                async with aclosing(pieces):
+                    async for piece in pieces:
+                        offset, length = offset + len(piece), length - len(piece)
+                        yield piece
+                self._took_s = time.monotonic() - began_at
+                return
+            except WeightlineError as error:
+                errors[store] = self._failed(store, file, error)
+        raise self._cause(errors)
+
+    async def _race(
+        self,
+        pieces: AsyncGenerator[Buffer],
+        store: Origin,
+        rival: Origin,
+        file: FileEntry,
+        offset: int,
+        length: int,
+        on_head: Callable[[], object],
+    ) -> AsyncGenerator[Buffer]:
+        """The store's pieces, until the rival has sent the whole range in spite of its later start."""
+
+        async def challenge() -> Buffer:
+            await asyncio.sleep(LATE_S)
+            while self._leading is not rival and time.monotonic() < self._race_at:
+                await asyncio.sleep(LATE_S / 3)
+            self._race_at = time.monotonic() + RACE_EVERY_S
+            return await read_range(rival, file, offset, length)
+
+        given, challenger = 0, asyncio.create_task(challenge())
+        step = asyncio.ensure_future(anext(pieces, None))
+        try:
+            while True:
+                await asyncio.wait([step, challenger], return_when="FIRST_COMPLETED")
+                if not step.done() and not challenger.exception():
+                    self._lead(rival if given < length / 2 and self._leading is store else self._leading)
+                    on_head()
+                    yield memoryview(challenger.result())[given:]
+                    return
+                if (piece := await step) is None:
+                    return
+                given += len(piece)
+                yield piece
+                step = asyncio.ensure_future(anext(pieces, None))
+        finally:
+            _drop(step, challenger)
+
+    def _try_preferred(self, file: FileEntry, offset: int, length: int) -> None:
+        """Reads a range there too, which nothing waits for."""
+
+        async def trial() -> None:
+            with suppress(WeightlineError, TimeoutError):
+                await within(read_range(preferred, file, offset, length), max(LATE_S, 2 * self._took_s))
+                self._lead(preferred)
+
+        preferred = self._preferred[0]
+        if self._leading is not preferred and time.monotonic() > self._trial_at:
+            self._trial_at, self._trial = time.monotonic() + RACE_EVERY_S, asyncio.create_task(trial())
+
+    def _lead(self, store: Origin) -> None:
+        if store is not self._leading and store in self._preferred:
+            self._leading, self._race_at, self._trial_at = store, 0.0, time.monotonic() + RACE_EVERY_S
+
+    def _order(self, file: FileEntry) -> list[Origin]:
+        def rank(store: Origin) -> tuple[float, bool]:
+            shunned_at = self._shunned.get((store.id, file.digest), -math.inf)
+            return max(shunned_at, since), store is not self._leading
+
+        since = time.monotonic() - SHUN_S
+        return sorted(self._preferred, key=rank)
+
+    def _failed(self, store: Origin, file: FileEntry, error: WeightlineError) -> WeightlineError:
+        if error.reason.code is Code.ORIGIN_CHANGED:
+            self._shun(store, file)
+            if store is self:
+                self.on_lost(file.sha256)
+        elif store is self._leading:
+            preferred = self._preferred
+            self._lead(preferred[(preferred.index(store) + 1) % len(preferred) if store in preferred else 0])
+        return error
+
+    def _shun(self, store: Origin, file: FileEntry) -> None:
+        now = time.monotonic()
+        if len(self._shunned) % 4096 == 4095:
+            self._shunned = {key: at for key, at in self._shunned.items() if at > now - SHUN_S}
+        self._shunned[store.id, file.digest] = now
+
+    def _cause(self, errors: dict[Origin, WeightlineError]) -> WeightlineError:
+        """A file is lost only if every store says so."""
+        return min(errors.items(), key=lambda e: (e[1].reason.code is Code.ORIGIN_CHANGED, e[0] is not self))[
+            1
+        ]
+
+
+async def read_range(store: Origin, file: FileEntry, offset: int, length: int) -> Buffer:
+    """From that one store, even if it has mirrors."""
+    pieces: AsyncIterator[Buffer] = Origin.read(store, file, offset, length, at_once=True)
+    whole = [piece async for piece in pieces]
+    return whole[0] if len(whole) == 1 else b"".join(whole)
+
+
+def _drop(*tasks: "asyncio.Future[Any]") -> None:
+    for task in tasks:
+        task.cancel()
+        task.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
+
+
+def _keys_for(name: str) -> dict[str, str]:
+    """The provider's own variables hold only one set of credentials, which the origin may need."""
+    try:
+        return {
+            str(k): str(v) for k, v in json.loads(os.environ.get(KEYS_VARIABLE) or "{}").get(name, {}).items()
+        }
+    except (ValueError, AttributeError):
+        log.error('%s is ignored; write it as {"NAME": {"access_key_id": "..."}}', KEYS_VARIABLE)
+        return {}

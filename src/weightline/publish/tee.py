@@ -1,0 +1,94 @@
+"""Writing each object of a publish to the mirrors too, from the one read of its source.
+
+A mirror that fails or lags is left out from then on, so it never gets a record without the bytes. Whatever
+it lacks, the controllers copy later, and only they say that a version is mirrored.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+from weightline.common.chunks import Buffer
+from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.store import Origin
+from weightline.origin.stores import MirrorStore, Stores
+from weightline.records.reasons import WeightlineError
+
+LAG_S = 5.0
+"""A mirror may take this much longer than twice the origin's time, over any one step."""
+
+log = logging.getLogger(__name__)
+
+
+class Tee:
+    def __init__(self, origin: Origin) -> None:
+        self._bucket = origin.bucket
+        self._mirrors = origin.mirrors if isinstance(origin, Stores) else []
+
+    async def put(self, key: str, data: Buffer) -> None:
+        await self._at_each(lambda bucket: bucket.put(key, data))
+
+    async def delete(self, key: str) -> None:
+        await self._at_each(lambda bucket: bucket.delete(key))
+
+    async def put_parts(self, key: str, parts: AsyncIterator[Buffer], part_bytes: int, width: int) -> None:
+        queues = {each: asyncio.Queue[Buffer | None](1) for each in self._present}
+        asked_at = time.monotonic()
+
+        async def hand_on(part: Buffer | None) -> None:
+            handing = {each: asyncio.create_task(queues[each].put(part)) for each in self._present}
+            await self._await(handing, time.monotonic() - asked_at)
+
+        async def tapped() -> AsyncIterator[Buffer]:
+            nonlocal asked_at
+            async for part in parts:
+                await hand_on(part)
+                asked_at = time.monotonic()
+                yield part
+            await hand_on(None)
+
+        async def queued(mirror: MirrorStore) -> AsyncIterator[Buffer]:
+            while (part := await queues[mirror].get()) is not None:
+                yield part
+
+        uploads = {each.bucket: queued(each) for each in queues} | {
+            self._bucket: tapped() if queues else parts
+        }
+        await self._at_each(lambda bucket: bucket.put_parts(key, uploads[bucket], part_bytes, width))
+
+    @property
+    def _present(self) -> list[MirrorStore]:
+        return [each for each in self._mirrors if not (each.is_away or each.record.replicated)]
+
+    async def _at_each(self, write: Callable[[Bucket], Awaitable[None]]) -> None:
+        async def write_to(mirror: MirrorStore) -> None:
+            try:
+                await write(mirror.bucket)
+            except (Gone, WeightlineError) as error:
+                self._leave_out(mirror, "it answers 404" if isinstance(error, Gone) else str(error))
+
+        writing = {each: asyncio.create_task(write_to(each)) for each in self._present}
+        began_at = time.monotonic()
+        try:
+            await write(self._bucket)
+            await self._await(writing, time.monotonic() - began_at)
+        finally:
+            for task in writing.values():
+                task.cancel()
+
+    async def _await(self, steps: dict[MirrorStore, asyncio.Task[None]], origin_took_s: float) -> None:
+        give_up_at = time.monotonic() + LAG_S + origin_took_s
+        for mirror, step in steps.items():
+            while not (step.done() or mirror.is_away):
+                await asyncio.wait([step], timeout=0.1)
+                if not step.done() and time.monotonic() > give_up_at:
+                    self._leave_out(mirror, "it does not answer, or is far slower than the origin")
+            step.cancel()
+
+    def _leave_out(self, mirror: MirrorStore, cause: str) -> None:
+        if not mirror.is_away:
+            mirror.is_away = True
+            log.warning(
+                "Mirror %s is left out, and the controllers will fill it: %s.", mirror.record.name, cause
+            )

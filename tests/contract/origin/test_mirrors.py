@@ -1,0 +1,228 @@
+"""Reading from, writing to, copying into and clearing a second store."""
+
+import asyncio
+import errno
+import shutil
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.origin.audits import rot
+from tests.support.origin.pauses import Pauses
+from tests.support.origin.stand_in import (
+    StandInOrigin,
+    noise,
+    origin_in_loop,
+    read_all,
+    read_range,
+    save,
+    write_folder,
+)
+from weightline.common.config import OriginAccess
+from weightline.lab.cuts.switch import CUT_INBOUND
+from weightline.net.network import HOST_NETWORK
+from weightline.origin import disk, mirroring
+from weightline.origin.layout import Claim
+from weightline.origin.process import serve
+from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
+from weightline.publish import tee
+from weightline.publish.sources.folder import Folder
+from weightline.records.mirrors import SECOND_FOLDER, Mirror
+from weightline.records.reasons import Code, WeightlineError
+
+FILES = {"large": noise(20_000_000), "small": noise(200_000), "tiny": b"tiny", "empty": b""}
+
+
+@dataclass
+class Pair:
+    origin: StandInOrigin
+    mirror: StandInOrigin
+    folder: Path
+
+    def stores(self, as_node: bool = False, first: str = "") -> Stores:
+        network = HOST_NETWORK if as_node else None
+        stores = Stores(OriginAccess(url=self.origin.url), network, token=self.origin.admin_token)
+        stores.follow([Mirror("second", self.mirror.url)], first)
+        return stores
+
+    async def save(
+        self, name: str = "m:1", files: dict[str, bytes] = FILES, only_origin: bool = False
+    ) -> Claim:
+        writer = self.origin.writer() if only_origin else self.stores()
+        return Claim(await save(writer, name, write_folder(self.folder / name, files)), 1)
+
+    async def sent(self) -> list[float]:
+        return [await asyncio.to_thread(each.counter, "sent") for each in (self.origin, self.mirror)]
+
+
+@pytest.fixture
+async def pair(request, tmp_path):
+    async with (
+        origin_in_loop(tmp_path / "origin", **getattr(request, "param", {})) as origin,
+        origin_in_loop(tmp_path / "mirror", tokens_file=origin.config.tokens_file) as mirror,
+    ):
+        mirror.admin_token = origin.admin_token
+        yield Pair(origin, mirror, tmp_path)
+
+
+async def test_a_publish_reads_its_source_once_for_both_stores(pair, monkeypatch):
+    reads, parts = [], Folder.parts
+    monkeypatch.setattr(
+        Folder, "parts", lambda self, file, *a, **k: reads.append(file) or parts(self, file, *a, **k)
+    )
+    await save(
+        pair.origin.writer(), "alone:1", write_folder(pair.folder / "a", {"large": noise(20_000_000, 1)})
+    )
+    alone = len(reads)
+    files = (await pair.save(files={"large": FILES["large"]})).manifest.files
+    assert len(reads) == 2 * alone
+    assert await read_all(pair.mirror.writer(), files) == {"large": FILES["large"]}
+
+
+@pytest.mark.parametrize("fault", ["full", "silent"])
+async def test_a_mirror_that_fails_costs_no_publish_and_gets_no_record_without_bytes(
+    pair, monkeypatch, fault
+):
+    write, ended = disk.Draft.write, []
+
+    def write_or_fail(draft, offset, block):
+        if "mirror" in draft.path.parts[-4] and offset > 10_000_000:
+            while fault == "silent" and not ended:
+                time.sleep(0.01)
+            raise OSError(errno.ENOSPC, "the disk is full")
+        write(draft, offset, block)
+
+    monkeypatch.setattr(disk.Draft, "write", write_or_fail)
+    monkeypatch.setattr(tee, "LAG_S", 0.5)
+    try:
+        claim = await pair.save()
+    finally:
+        ended.append(True)
+    assert await read_all(pair.origin.writer(), claim.manifest.files) == FILES
+    (large,) = (file for file in claim.manifest.files if file.path == "large")
+    assert (await pair.mirror.writer().copies.find([large.sha256]))[large.sha256] == []
+
+
+async def test_only_the_first_store_is_read_while_it_is_well(pair, monkeypatch):
+    monkeypatch.setattr("weightline.origin.stores.LATE_S", 60.0)
+    files = (await pair.save()).manifest.files
+    for first, idle in (("", 1), ("second", 0)):
+        before = await pair.sent()
+        assert await read_all(pair.stores(True, first), files) == FILES
+        assert (await pair.sent())[idle] == before[idle]
+
+
+@pytest.mark.parametrize("pair", [{"bytes_per_s": 100_000}], indirect=True)
+async def test_a_slow_origin_is_left_for_the_mirror(pair):
+    files = (await pair.save()).manifest.files
+    assert await read_all(pair.stores(True), files) == FILES
+    assert (await pair.sent())[0] < len(FILES["large"]) / 2
+
+
+async def test_a_silent_origin_is_left_and_then_returned_to(pair, monkeypatch):
+    monkeypatch.setattr("weightline.origin.stores.RACE_EVERY_S", 0.0)
+    files, stores = (await pair.save()).manifest.files, pair.stores(True)
+    (small,) = (file for file in files if file.path == "small")
+    pair.origin.set_switch(CUT_INBOUND)
+    assert await read_all(stores, files) == FILES and await stores.chunk_list(small)
+    pair.origin.set_switch(0)
+    async with asyncio.timeout(60):
+        while (before := await pair.sent()) and await read_range(stores, small, 0, 1000):
+            if (await pair.sent())[1] == before[1]:
+                break
+
+
+async def test_a_file_is_lost_only_if_every_store_says_so(pair):
+    (file,) = (await pair.save(files={"small": FILES["small"]})).manifest.files
+    stores, heard = pair.stores(True), []
+    stores.on_lost = heard.append
+    pair.origin.holding(FILES["small"]).unlink()
+    assert await read_all(stores, [file]) == {"small": FILES["small"]} and heard == [file.sha256]
+    pair.mirror.holding(FILES["small"]).unlink()
+    for url, code in (
+        (pair.mirror.url, Code.ORIGIN_CHANGED),
+        ("http://127.0.0.1:1", Code.ORIGIN_UNAVAILABLE),
+    ):
+        stores.follow([Mirror("second", url)])
+        with pytest.raises(WeightlineError) as failed:
+            await read_all(stores, [file])
+        assert failed.value.reason.code is code
+
+
+async def test_two_stores_that_are_rotten_in_different_places_mend_each_other(pair):
+    claim, stores = await pair.save(), pair.stores()
+    rot(pair.origin.holding(FILES["large"]))
+    with pair.mirror.holding(FILES["large"]).open("r+b") as file:
+        file.write(b"rot")
+    for store in stores.every:
+        await mirroring.hash_once(store, claim.manifest.files)
+    assert await stores.hashed_apart(claim.manifest.files) == []
+    for store in stores.every:
+        assert await mirroring.copy_in(store, claim, stores.every, [])
+        await mirroring.hash_once(store, claim.manifest.files)
+    for each in (pair.origin, pair.mirror):
+        assert await read_all(each.writer(), claim.manifest.files) == FILES
+    assert await stores.hashed_apart(claim.manifest.files) == stores.every
+
+
+@pytest.mark.parametrize("path", ["large", "small", "tiny"])
+async def test_wrong_bytes_from_a_holder_are_never_recorded(pair, path):
+    claim, mirror = await pair.save(files={path: FILES[path]}, only_origin=True), pair.stores().mirrors[0]
+
+    async def wrong(file, offset, length):
+        return bytes(length)
+
+    async def right(file, offset, length):
+        return FILES[path][offset : offset + length]
+
+    with pytest.raises(WeightlineError, match="no store or machine"):
+        await mirroring.copy_in(mirror, claim, [], [wrong])
+    assert pair.mirror.objects("files") == pair.mirror.objects("data") == []
+    await mirroring.copy_in(mirror, claim, [], [wrong, right])
+    assert await read_all(mirror, claim.manifest.files) == {path: FILES[path]}
+
+
+@pytest.mark.parametrize("step", range(12))
+async def test_a_fill_that_pauses_anywhere_keeps_its_files_from_another_versions_purge(pair, step):
+    files = {"small": FILES["small"]}
+    purged, kept = await pair.save("old:1", files), await pair.save("new:1", files)
+    stores, purger = pair.stores(), pair.stores().mirrors[0]
+    pauses = Pauses(purger.bucket, step)
+    clearing = await pauses.run_until_paused(purger.clear(purged.manifest, ()))
+    assert await mirroring.copy_in(stores.mirrors[0], kept, [stores], [])
+    pauses.resume.set()
+    await clearing
+    assert await read_all(pair.mirror.writer(), kept.manifest.files) == files
+
+
+async def test_a_mirror_deletes_only_the_purged_versions_files_and_takes_them_no_more(pair):
+    unheld, purged = await pair.save("unheld:1", {"a": noise(100_000)}), await pair.save()
+    stores = pair.stores()
+    await stores.mirrors[0].clear(purged.manifest, ())
+    assert not await mirroring.copy_in(stores.mirrors[0], purged, [stores], [])
+    assert len(pair.mirror.objects("files")) == 1 and await read_all(stores.mirrors[0], unheld.manifest.files)
+
+
+async def test_a_second_folder_outlives_the_first_but_is_no_other_device(origin, tmp_path):
+    config = replace(origin.config, dir=str(tmp_path / "one"), mirror_dir=str(tmp_path / "two"))
+
+    def stores_at(url: str) -> Stores:
+        stores = Stores(OriginAccess(url=url), HOST_NETWORK, token=origin.admin_token)
+        stores.follow([Mirror("mirror", url + SECOND_FOLDER)])
+        return stores
+
+    async with serve(config) as url:
+        stores = stores_at(url)
+        files = (await save(stores, "m:1", write_folder(tmp_path / "m", FILES))).files
+        for store in stores.every:
+            await mirroring.hash_once(store, files)
+        assert await stores.hashed_apart(files) == [stores]
+    shutil.rmtree(tmp_path / "one" / "objects")
+    async with serve(config) as url:
+        assert await read_all(stores_at(url), files) == FILES
+        with pytest.raises(WeightlineError, match="mount its disk"):
+            await read_all(Origin(OriginAccess(url=url), HOST_NETWORK, token=origin.admin_token), files)
