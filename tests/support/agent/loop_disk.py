@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -55,14 +55,14 @@ class LoopDisk:
 
 
 @contextmanager
-def loop_disk(folder: Path, size: int, kind: str = "ext4") -> Iterator[LoopDisk]:
+def loop_disk(folder: Path, size: int, kind: str = "ext4", options: Iterable[str] = ()) -> Iterator[LoopDisk]:
     with tempfile.TemporaryDirectory(prefix="weightline-loop-") as backing, ExitStack() as mounts:
         _run("mount", "-t", "tmpfs", "-o", f"size={2 * size}", "image", backing)
         mounts.callback(_run, "umount", "--lazy", backing)
         image = Path(backing, "image")
         image.touch()
         os.truncate(image, size)
-        _run(f"mkfs.{kind}", "-q", *_MKFS[kind], image)
+        _run(f"mkfs.{kind}", "-q", *_MKFS[kind], *options, image)
         with open(image, "r+b") as file:
             _keep_room_for_metadata(file.fileno(), image)
         folder.mkdir(exist_ok=True)
