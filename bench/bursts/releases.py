@@ -4,7 +4,8 @@
     python -m bench.bursts.releases mixed-lab --seed 7 --figure mean
 
 The checkout is a plain folder in which `make setup` has run: this release, or any back to the baseline
-commit. The last line is the main figure. The run fails if a replica was not served or a promise was broken.
+commit. It prints where the time went, and then the main figure.
+The run fails if a replica was not served or a promise was broken.
 """
 
 import argparse
@@ -20,7 +21,9 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
+from bench.bursts.breakdown import Breakdown
 from weightline.client import Client
 from weightline.lab import disk_writes
 from weightline.lab.bench.preloading import Original
@@ -171,6 +174,7 @@ def main() -> None:
         help="the p99 or the mean wait in floors, the mean wait in seconds, or copies sent by the origin or\n"
         "read from disks. Default: p99 if the starts have labels, as bursts do, and otherwise mean",
     )
+    add("--mirror", action="store_true", help="give the fleet a mirror, which 0.8.0 cannot have")
     add("--out", type=Path, help="for the whole result, as JSON")
     add("--keep", action="store_true", help="keep the run's folder, with the nodes' logs")
     options = parser.parse_args()
@@ -183,7 +187,12 @@ def main() -> None:
                 else load(name)
             )
             checkout = Checkout(options.checkout, Path(scratch))
-            report = bench_new_cluster(workload, "weightline", None, options.keep, say, checkout)
+            if options.mirror:
+                workload = replace(workload, fleet=replace(workload.fleet, mirror=True))
+            with (breakdown := Breakdown(workload)).sampling():
+                report = bench_new_cluster(
+                    workload, "weightline", None, options.keep, say, checkout, breakdown.read
+                )
         except WeightlineError as error:
             raise SystemExit(str(error)) from None
     summary, details, found = report.summary, report.details, figures(report)
@@ -195,6 +204,7 @@ def main() -> None:
         print(
             f"  {label}: mean {each.wait_mean_s:.2f}, p99 {each.wait_p99_s:.2f}, floor {each.floor_s:.2f} s"
         )
+    print(*breakdown.lines, sep="\n")
     print(*(f"{key} {value:.3f}" for key, value in shown.items()), sep=", ", end="")
     print(f", fetched {summary.fetched_bytes / 1e9:.2f} GB, not ready {json.dumps(details.not_ready)}")
     # Mixed traffic may ask for more GPUs than there are. A burst never does.

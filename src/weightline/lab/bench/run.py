@@ -16,6 +16,7 @@ from weightline.lab.bench.meters import DiskReads, Meters
 from weightline.lab.bench.player import Player
 from weightline.lab.bench.preloading import preloading
 from weightline.lab.bench.release import Release
+from weightline.lab.bench.replicas import PlayedReplica
 from weightline.lab.bench.report import RunReport, describe
 from weightline.lab.bench.runtimes import write_runtimes
 from weightline.lab.bench.versions import Versions
@@ -46,7 +47,9 @@ def bench_new_cluster(
     keep: bool,
     say: Say,
     release: Release | None = None,
+    inspect: Callable[[LocalCluster, list[PlayedReplica]], None] = lambda *_: None,
 ) -> RunReport:
+    """`inspect` is called after the play, while the cluster is still up."""
     fleet, data_bytes, release = workload.fleet, _data_bytes(workload), release or Release()
     _check(workload, fleet.controllers_per_site)
     need_bytes = fleet.machines * min(fleet.disk_bytes, data_bytes) + 2 * data_bytes
@@ -65,7 +68,9 @@ def bench_new_cluster(
             versions = Versions(workload, folder / "models", clients, files, release, "")
             run = _Run(workload, clients, files, cluster, versions, say, is_own=True)
             run.prepare(release)
-            return run.play(policy)
+            report = run.play(policy)
+            inspect(cluster, run.replicas)
+            return report
 
 
 def bench_existing_cluster(
@@ -131,6 +136,7 @@ class _Run:
                 Watcher(client, self._checks[site], self._meters[site], disks, len(clients))
             )
         self._player = Player(clients, workload, versions, self._do_fault, has_runtime=is_own)
+        self.replicas = self._player.replicas
         versions.before_purge = self._note_versions
 
     def prepare(self, release: Release) -> None:

@@ -8,6 +8,8 @@ from weightline.lab.workloads.model import Event, FaultEvent, Model, Preload, St
 from weightline.lab.workloads.parts import fill_disks, make_model, old_models, popularity
 
 _GPUS = 8
+_HOLD_FLOORS = 20
+"""No replica may end while another waits, or the later ones would find warm machines."""
 
 
 @dataclass(frozen=True)
@@ -24,6 +26,8 @@ class ColdBurst:
     bursts: int = 1
     floors_apart: float = 0.0
     """The time from one burst to the next."""
+    in_turn: bool = False
+    """Each burst takes `busy_share` itself, and frees its GPUs a floor after it is ready."""
     over_s: float = 0.0
     steps: int = 0
     """If set, the replicas come in this many equal requests, evenly over `over_s`."""
@@ -41,8 +45,10 @@ class ColdBurst:
     old_versions: int = 40
     old_sizes: tuple[float, float] = (0.03, 0.12)
     """In newcomers. As on a real disk, the newcomer fits beside any two that must stay."""
-    sole: bool = False
-    """Each machine instead holds one version, as large as the newcomer, that no other has."""
+    sole: int = 0
+    """Each machine instead holds so many versions that no other has."""
+    sole_size: float = 1.0
+    """In newcomers."""
     quiet_floors: float = 0.5
     """How long the fleet is left alone before the first start."""
 
@@ -67,11 +73,10 @@ class ColdBurst:
             make_model(f"cold-{n}:1", self.model_bytes, _GPUS, rng, 0, self.values)
             for n in range(self.bursts)
         ]
-        # No replica may end while another waits, or the later ones would find warm machines.
         until_s = self.over_s * self.stops_at_share + (5 if self.slow_share else 2) * floor_s
         for n, model in enumerate(models):
             label = f"burst-{n + 1}" if self.bursts > 1 else "burst"
-            for at_s, replicas, hold_s in self._requests(until_s, rng):
+            for at_s, replicas, hold_s in self._requests(rng):
                 at_s += begin_s + n * self.floors_apart * floor_s
                 events.append(
                     StartEvent(round(at_s, 3), model.version, replicas, round(hold_s, 3), label=label)
@@ -83,9 +88,10 @@ class ColdBurst:
         events.sort(key=lambda event: event.at_s)
         return Workload(name, fleet, (*others, *models), tuple(events), round(begin_s, 3), preload=preload)
 
-    def _requests(self, until_s: float, rng: Random) -> list[tuple[float, int, float]]:
+    def _requests(self, rng: Random) -> list[tuple[float, int, float]]:
         """One burst's times, replicas and holds."""
-        replicas = max(1, round(self.busy_share * self.machines / self.bursts))
+        replicas = max(1, round(self.busy_share * self.machines / (1 if self.in_turn else self.bursts)))
+        until_s = self.over_s * self.stops_at_share + _HOLD_FLOORS * self.floor_s
         if self.steps:
             times = [self.over_s * step / (self.steps - 1) for step in range(self.steps)]
             return [(at_s, replicas // self.steps, until_s) for at_s in times]
@@ -94,12 +100,14 @@ class ColdBurst:
             return [
                 (at_s, 1, until_s - at_s) for at_s in times[: max(1, round(self.stops_at_share * replicas))]
             ]
-        return [(0.0, replicas, until_s - self.floor_s)]
+        return [(0.0, replicas, self.floor_s if self.in_turn else until_s)]
 
     def _history(self, fleet: Fleet, rng: Random) -> tuple[list[Model], tuple[Preload, ...]]:
         if self.sole:
-            models = old_models(fleet.machines, self.model_bytes, self.model_bytes, rng)
-            return models, tuple(Preload(index, (model.version,)) for index, model in enumerate(models))
+            size = self.sole_size * self.model_bytes
+            models = old_models(fleet.machines * self.sole, size, size, rng)
+            names = [model.version for model in models]
+            return models, tuple(Preload(n, tuple(names[n :: fleet.machines])) for n in range(fleet.machines))
         least, most = (share * self.model_bytes for share in self.old_sizes)
         models = old_models(self.old_versions, least, most, rng)
         return models, fill_disks(

@@ -36,7 +36,7 @@ class GroupBurst(ColdBurst):
         files.append(ModelFile("common.safetensors", common, rng.getrandbits(48), self.values))
         model = Model("large:1", fleet.gpus, tuple(files), 0, machines=self.members)
         begin_s, replicas = round(self.quiet_floors * self.floor_s, 3), self.busy_share * self.machines
-        hold_s = round(self.floor_s * (3 if self.loses_member else 1) + 20 * self.loses_member, 3)
+        hold_s = round(self.floor_s * (3 if self.loses_member else 20) + 20 * self.loses_member, 3)
         events: list[Event] = [
             StartEvent(begin_s, model.version, max(1, round(replicas) // self.members), hold_s, label="burst")
         ]

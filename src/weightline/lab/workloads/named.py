@@ -51,6 +51,24 @@ _VICTIMS = ColdBurst(
     old_sizes=(1 / 17.5, 1.0),
     quiet_floors=4.0,
 )
+_SOLE = replace(
+    _VICTIMS,
+    about="16 replicas on 18 machines that each hold a version's only copy, after a quiet spell",
+    machines=18,
+    busy_share=16 / 18,
+    disk_size=1.12,
+    sole=1,
+    quiet_floors=10.0,
+)
+_DEEP = replace(
+    _SOLE,
+    about="16 replicas on 18 machines that each hold the only copies of 25 versions",
+    model_bytes=16 * 10**6,
+    link_bytes_per_s=2e6,
+    disk_size=25.9,
+    sole=25,
+    quiet_floors=5.0,
+)
 
 _PARTS = GroupBurst(
     "6 cold replicas of 16 machines, each of which needs a part of 32 MB, on 104 machines",
@@ -123,14 +141,13 @@ RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
         floors_apart=1.25,
         busy_share=1.0,
     ),
-    "sole-victims": replace(
-        _VICTIMS,
-        about="16 replicas on 18 machines that each hold a version's only copy, after a quiet spell",
-        machines=18,
-        busy_share=16 / 18,
-        disk_size=1.12,
-        sole=True,
-        quiet_floors=10.0,
+    "sole-victims": _SOLE,
+    "deep-disks": _DEEP,
+    "deep-disks-in-a-row": replace(
+        _DEEP, about="three such bursts, 2.5 floors apart", bursts=3, floors_apart=2.5, in_turn=True
+    ),
+    "deep-disks-large": replace(
+        _DEEP, about="the same with a version of 40% of the disk", disk_size=2.5, sole_size=0.09
     ),
     "mixed-lab": _LAB,
     "capped-disks": replace(

@@ -35,6 +35,7 @@ def uneven_sites(
         Site(name, size, _REGIONS[int(turn * len(_REGIONS))], link_bytes_per_s * rng.choice((1, 1, 2)), wan)
         for (name, turn), size, wan in zip(turns.items(), sizes, wans, strict=True)
     )
+    sites = tuple(replace(site, gateways=_gateways_of(site)) for site in sites)
     turns[ORIGIN] = turns["s0"]
     nearest, furthest = _ROUND_TRIP_MS
 
@@ -42,6 +43,13 @@ def uneven_sites(
         return round(nearest + (furthest - nearest) * math.sin(math.pi * (turns[one] - turns[other])) ** 2, 1)
 
     return sites, tuple(RoundTrip(pair, round_trip_ms(*pair)) for pair in combinations(turns, 2))
+
+
+def _gateways_of(site: Site) -> int:
+    """As many as fill its link, and a spare."""
+    return min(
+        site.machines, 1 + math.ceil((site.wan_bytes_per_s or 0) / (site.link_bytes_per_s or math.inf))
+    )
 
 
 @dataclasses.dataclass(frozen=True)
