@@ -291,7 +291,9 @@ class Hosts(Local):
             "--origin",
             self._addresses["origin"],
         ]
-        await must(*WEIGHTLINE, "init", "--dir", home, *sites)
+        # The faults of the origin, and their checks, are those of a single store. 0.8.0 knows no other.
+        alone = [] if self._upgraded_env else ["--mirror", "none"]
+        await must(*WEIGHTLINE, "init", "--dir", home, *sites, *alone)
 
     def _shorten_patience(self, controller: str) -> None:
         config = self.config_of(controller)
