@@ -213,6 +213,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [agent_restart_forgets_damage](bugs/agent_restart_forgets_damage.md) | A Pod stayed on a damaged copy |
 | [allowance_change_lifts_refused_gates](bugs/allowance_change_lifts_refused_gates.md) | An unrelated change lifted refused Pods' gates |
 | [alternating_proofs_never_end](bugs/alternating_proofs_never_end.md) | Two proofs that kept breaking off undid each other |
+| [any_client_can_call_a_hook](bugs/any_client_can_call_a_hook.md) | Any client of a server's port could call its `http` hooks |
 | [any_purge_deletes_another_sites_repaired_version](bugs/any_purge_deletes_another_sites_repaired_version.md) | Any purge deleted the files of another site's repaired version |
 | [anywhere_burst_is_refused_beside_idle_sites](bugs/anywhere_burst_is_refused_beside_idle_sites.md) | A burst with `anywhere` was refused while other sites were idle |
 | [anywhere_does_not_preempt_beside_another_request](bugs/anywhere_does_not_preempt_beside_another_request.md) | A high priority was refused if another request was on its way to the same site |
@@ -379,6 +380,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [detach_is_undone_by_a_late_machine](bugs/detach_is_undone_by_a_late_machine.md) | After a restore, a late machine undid a detach |
 | [direct_container_joins_an_older_check](bugs/direct_container_joins_an_older_check.md) | A container joined a check that had already passed the rot |
 | [direct_container_starts_on_an_earlier_check](bugs/direct_container_starts_on_an_earlier_check.md) | A container started on the check of the one before it |
+| [direct_io_false_holds_nothing](bugs/direct_io_false_holds_nothing.md) | `direct_io = false` let a direct loader read unchecked bytes |
 | [disk_mounted_above_the_store_is_not_hidden](bugs/disk_mounted_above_the_store_is_not_hidden.md) | A disk that was mounted above the store was not hidden |
 | [distcp_cut_between_archives](bugs/distcp_cut_between_archives.md) | A distributed checkpoint that was cut between two tensors was saved |
 | [distributed_checkpoint_is_refused](bugs/distributed_checkpoint_is_refused.md) | A sound distributed checkpoint was refused |
@@ -812,6 +814,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [relabelled_pod_is_evicted_for_no_damage](bugs/relabelled_pod_is_evicted_for_no_damage.md) | A Pod whose rank was corrected was deleted as damaged |
 | [relaunch_waits_for_a_whole_read](bugs/relaunch_waits_for_a_whole_read.md) | A direct reader's relaunch waits for a whole read of its copy |
 | [relaunched_prestart_answers_without_weights](bugs/relaunched_prestart_answers_without_weights.md) | A relaunched prestarted replica answered with no weights |
+| [relaunched_replica_lacks_its_attachments](bugs/relaunched_replica_lacks_its_attachments.md) | A replica that was launched again got requests before it had its attachments |
 | [released_keep_fails_a_start](bugs/released_keep_fails_a_start.md) | A start failed for a kept copy that had just been released |
 | [reload_answers_the_old_name_from_new_weights](bugs/reload_answers_the_old_name_from_new_weights.md) | A reloading vLLM answered for the old version from the new weights |
 | [reload_fails_where_the_store_is_in_view](bugs/reload_fails_where_the_store_is_in_view.md) | A reload stopped an early server whose store lay in an exposed folder |
@@ -972,6 +975,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [server_reads_the_hubs_token](bugs/server_reads_the_hubs_token.md) | A team's server read the agent user's token for the hub |
 | [server_reads_the_join_token_file](bugs/server_reads_the_join_token_file.md) | Servers could read the join token |
 | [server_reads_the_next_join_token](bugs/server_reads_the_next_join_token.md) | Running servers could read a join token in the agent's folder |
+| [server_runs_on_a_damaged_copy](bugs/server_runs_on_a_damaged_copy.md) | A server outside a deployment ran on after its copy was found damaged |
 | [server_that_never_listens_is_listed](bugs/server_that_never_listens_is_listed.md) | A server that never opened its port was an endpoint |
 | [servers_of_no_team_share_models_code](bugs/servers_of_no_team_share_models_code.md) | One model's code ran in another model's server |
 | [servers_read_a_controllers_keys](bugs/servers_read_a_controllers_keys.md) | Servers could read the keys of a controller on their host |

@@ -51,7 +51,7 @@ Promise 5.2 wants a new server on the port that routers hold, and 6.3 wants no a
 | Launch no such replica again | It breaks 5.2, and lets one crash in an outage take the base model down too |
 | Launch it on another port, and relay the old one once the hooks have run | It keeps both, but puts a proxy in front of a server's traffic for the rest of its life. Not built |
 
-An engine that refuses a name that it does not know gives only an error meanwhile. `vllm-live`, the only shipped runtime with hooks and a port, is prestarted and so is never launched again. The expected failure is in `tests/system/e2e/test_many_failures.py`.
+The first was [chosen later](bugs/relaunched_replica_lacks_its_attachments.md), since a right answer comes before availability.
 
 ## A publisher reads every team's weights at the own origin
 
@@ -64,6 +64,5 @@ Letting a pass read only its team's versions is not enough. A pass can list ever
 | An operator's own `on_load` succeeds and loads nothing | A server may load lazily or from rank 0, so not even a copy that nobody has opened is evidence. The shipped hooks [prove what they load](proving-what-vllm-loads.md) |
 | What root keeps in a private folder of the store is not counted towards the cap | An ordinary user can neither list nor delete it. A full file system is handled whatever the cap says |
 | A daemon's wrapper, or the owner of a `pin`, can mount the copy writable | They act as root outside the agent's namespaces, and an ordinary agent cannot mount anything where they look. The manual says to mount it read-only, and the next check finds a change |
-| A server outside a deployment runs on after its copy is found damaged | Nothing would replace it, and it may have read the right bytes long before. It gets a reason, as the first promise says, and is stopped if it is [being held](bugs/held_server_stays_frozen_on_a_damaged_copy.md) |
 | A disk below 0.6 MB/s can fail a `verify` | The reason is true, and nothing is called damaged |
 | The origin and all three custodians rot unseen | Only a whole read in front of [every eviction](stale-evidence.md) would show it |

@@ -27,6 +27,7 @@ class Wanted:
         same: What all machines of one replica must share.
         priority: A higher number goes first, and may stop preemptible starts of a lower one.
         preemptible: Give way to any start of a higher priority.
+        keep_if_damaged: Let the server run on if its copy is found damaged. Its answers may be wrong.
         anywhere: In whichever sites they will be ready soonest.
         region: With --anywhere: only this region or site. Repeats.
         digest: Refuse unless the version has this digest, which `weightline versions NAME:TAG` shows.
@@ -43,6 +44,7 @@ class Wanted:
     same: Same | None = None
     priority: Annotated[int, _WHOLE] = 0
     preemptible: Flag = False
+    keep_if_damaged: Flag = False
     anywhere: Flag = False
     region: list[str] | None = None
     digest: str | None = None
@@ -60,6 +62,7 @@ class Wanted:
             same=self.same,
             priority=self.priority,
             preemptible=self.preemptible,
+            keep_if_damaged=self.keep_if_damaged,
             anywhere=self.anywhere,
             regions=[name.strip() for word in self.region or () for name in word.split(",")],
             digest=self.digest,

@@ -91,6 +91,8 @@ class StartSpec(Data):
     """A Pod's MIG devices, time slices and claimed GPUs. Only quotas count them. It needs format 4."""
     claims: dict[str, int] = {}
     """How many of those are in each DRA claim, by its UID. Pods that share one are charged for it once."""
+    keep_if_damaged: bool = False
+    """Its server runs on if its copy is found damaged. It needs format 5."""
 
     @property
     def charged_gpus(self) -> int:

@@ -166,6 +166,7 @@ class StartView(View):
 
     One in another site counts as true while that site cannot be asked.
     """
+    keep_if_damaged: bool = False
 
 
 class StartsBody(Body):
@@ -202,6 +203,8 @@ class StartsBody(Body):
     """With `anywhere`: only these regions or sites."""
     digest: Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)] | None = None
     """The `digest` that the version must have. With any other, the call gets 409 and starts nothing."""
+    keep_if_damaged: bool = False
+    """Whether its server runs on if its copy is found damaged, although its answers may then be wrong."""
 
 
 class Estimate(View):

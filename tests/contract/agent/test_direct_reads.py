@@ -60,9 +60,13 @@ async def goes_on_twice(agent, start: str) -> None:
             await asyncio.sleep(0.01)
 
 
-@pytest.mark.parametrize("call", CALLS)
-async def test_a_direct_read_waits_until_it_is_released_and_plain_ones_do_not(home, call):
-    async with launcher(home, reader(call)) as agent:
+@pytest.mark.parametrize(
+    ("call", "settings"),
+    [(call, {}) for call in CALLS] + [(call, {"direct_io": False}) for call in CALLS if call != "io_uring"],
+    ids=str,
+)
+async def test_a_direct_read_waits_until_it_is_released_and_plain_ones_do_not(home, call, settings):
+    async with launcher(home, reader(call, **settings)) as agent:
         agent.add_copy("m:1", w="weights")
         start = await agent.run("r", unconfirmed=True)
         assert agent.seen(start, ServerLaunched)[0].reading.can_shield
@@ -148,17 +152,17 @@ async def test_a_held_server_ends_without_ever_going_on(home, ending):
         assert "went on" not in await agent.output(start)
 
 
-@pytest.mark.parametrize("case", ["confirmed", "says it reads the cache", "daemon", "old kernel"])
+@pytest.mark.parametrize("case", ["confirmed", "a ring", "daemon", "old kernel", "a ring on an old kernel"])
 async def test_where_nothing_is_held_the_agent_is_told_whether_the_server_can_be_shielded(
     home, monkeypatch, case
 ):
-    if case == "old kernel":
+    if "old kernel" in case:
         monkeypatch.setattr(servers, "can_hold", lambda: False)
-    settings = {"says it reads the cache": {"direct_io": False}, "daemon": {"daemon": {"stop": ["true"]}}}
-    async with launcher(home, reader(**settings.get(case, {}))) as agent:
+    runtimes = reader(daemon={"stop": ["true"]}) if case == "daemon" else reader()
+    async with launcher(home, reader("io_uring", direct_io=False) if "ring" in case else runtimes) as agent:
         agent.add_copy("m:1", w="weights")
         start = await agent.run("r", unconfirmed=case != "confirmed")
-        can_shield = case in ("confirmed", "says it reads the cache")
+        can_shield = case in ("confirmed", "a ring")
         assert agent.seen(start, ServerLaunched)[0].reading.can_shield == can_shield
         await goes_on_twice(agent, start)
 

@@ -5,6 +5,8 @@ import os
 import shutil
 import sys
 from pathlib import Path
+from urllib.error import HTTPError
+from urllib.request import urlopen
 
 import pytest
 from msgspec import json
@@ -55,6 +57,21 @@ async def fatal_reason(agent: Launcher, start: str) -> str:
     (reason,) = (event.reason for event in agent.seen(start, events.ServerTrouble) if event.fatal)
     assert reason.cause == "hook_failed"
     return reason.message
+
+
+async def test_only_the_keeper_knows_a_servers_token_and_the_next_agent_does_too(home, caplog):
+    runtimes = {"r": engine.runtime(home / "engine", env={"TOKEN": "{hook_token}"})}
+    async with launcher(home, runtimes) as agent:
+        starts = [await ready_for(agent, "attach"), await agent.run("r")]
+        assert len({agent.server(start).environ()["TOKEN"] for start in starts}) == 2
+        with pytest.raises(HTTPError, match="401"):
+            urlopen(f"http://{agent.seen(starts[0], events.ServerLaunched)[0].endpoint}/load", b"{}")
+    async with launcher(home, runtimes) as agent:
+        agent.servers.move_load(MoveLoad(starts[0], ATTACH))
+        assert await agent.moved(starts[0], ATTACH) == Load(*ATTACH.key)
+    assert "any client" not in caplog.text
+    async with launcher(home, {"open": engine.runtime(home / "engine")}):
+        assert "any client of the runtime open can call its `http` hooks" in caplog.text
 
 
 @pytest.mark.parametrize("ends_while_away", [False, True])

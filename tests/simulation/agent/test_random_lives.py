@@ -38,7 +38,7 @@ def disturb(scene: Scene, models: list, rng: Random) -> None:
     match rng.choices(range(14), [12, 8, 12, 4, 4, 1, 1, 2, 1, 1, 1, 1, 1, 1])[0]:
         case 0 if len(scene.starts) < 4:
             main, *also = rng.sample(models, rng.choice([1, 1, 2]))
-            scene.queue(main, (rng.randrange(16),), also)
+            scene.queue(main, (gpu := rng.randrange(16),), also, keep_if_damaged=gpu % 2 == 0)
         case 1 if scene.starts:
             name = rng.choice(list(scene.starts))
             queued = scene.starts[name].state is State.QUEUED
@@ -79,6 +79,7 @@ def disturb_memory(scene: Scene, models: list, rng: Random) -> None:
         case 1:
             agent.squeeze(tell=rng.random() < 0.5)
         case 2 if len(scene.starts) < 4:
+            scene.now += 0.001  # Or a write, its rot and this start would all share one instant.
             scene.queue(rng.choice(models), (rng.randrange(16),), runtime=rng.choice(["pin", "direct"]))
         case _:
             follow_reports(scene)
@@ -96,7 +97,7 @@ def disturb_warm_starts(scene: Scene, models: list, rng: Random) -> None:
             runtime = rng.choice(["pin", "cached", "held", "held", "engine"])
             # Time passes between any two things that a real machine does.
             scene.now += 0.001
-            scene.queue(main, (rng.randrange(16),), also, runtime)
+            scene.queue(main, (gpu := rng.randrange(16),), also, runtime, gpu % 2 == 0)
         case 3:
             agent.kill_mapper()
         case 4:
@@ -137,6 +138,7 @@ def test_no_server_is_offered_where_it_could_meet_old_rot_and_every_lock_ends(se
         holding = scene.holding(name)
         assert holding.phase is Phase.READY
         assert holding.reason.cause == COPY_DAMAGED if holding.reason else not agent.servers[name].unconfirmed
+        assert not holding.reason or holding.spec.keep_if_damaged or holding.spec.runtime == "pin"
     for name in list(scene.starts):
         scene.stop(name)
     assert not any(job for job in agent.locked)

@@ -1,6 +1,7 @@
 """One fake agent and a stand-in for the scheduler, for tests that read as stories."""
 
 from collections.abc import Callable, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -85,12 +86,14 @@ class Scene:
         gpus: tuple[int, ...] = (),
         also: Sequence[Manifest] = (),
         runtime: str | None = None,
+        keep_if_damaged: bool = False,
     ) -> str:
         self._count += 1
         name = f"s{self._count}"
         self.manifests |= {each.version: each for each in (manifest, *also)}
+        further = {f"w{i}": m.version for i, m in enumerate(also)}
         spec = StartSpec(
-            manifest.version, runtime=runtime, with_versions={f"w{i}": m.version for i, m in enumerate(also)}
+            manifest.version, None, runtime, with_versions=further, keep_if_damaged=keep_if_damaged
         )
         self.starts[name] = Start(name, spec, State.QUEUED, self.now, "m0", 1, gpus)
         self.send_orders()
@@ -107,8 +110,8 @@ class Scene:
         del self.starts[name]
         self.send_orders()
 
-    def run(self, manifest: Manifest, gpus: tuple[int, ...] = ()) -> str:
-        name = self.queue(manifest, gpus)
+    def run(self, manifest: Manifest, gpus: tuple[int, ...] = (), **options: Any) -> str:
+        name = self.queue(manifest, gpus, **options)
         self.settle()
         assert self.phase(name) is Phase.PINNED, self.holding(name)
         self.place(name)

@@ -78,6 +78,8 @@ class _Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         body, hook = json.loads(self.rfile.read(int(self.headers["Content-Length"]))), self.path[1:]
+        if self.headers["Authorization"] != ((token := os.environ.get("TOKEN")) and f"Bearer {token}"):
+            return self._answer(401, "who are you?")
         fault, name = _begin(hook, **body), "" if hook == "load" else body["name"]
         if fault == "drop":
             return None

@@ -92,8 +92,8 @@ class Machine:
             lines = reply.read().decode().splitlines()
         return next(float(line.split()[1]) for line in lines if line.startswith(f"weightline_agent_{name} "))
 
-    def run(self, runtime: str = "reader"):
-        (start,) = run_replicas(self.cluster, "m:1", runtime=runtime)
+    def run(self, runtime: str = "reader", **options):
+        (start,) = run_replicas(self.cluster, "m:1", runtime=runtime, **options)
         assert (
             runtime == "checksum"
             or sha256_of_files(self.source)["weights"] in self.client.logs(start.id).text
@@ -144,7 +144,7 @@ def warm(up, tmp_path, monkeypatch):
 @pytest.mark.parametrize("agent_dies", [False, True])
 def test_a_server_runs_on_locked_pages_before_a_rotten_disk_is_read_and_never_meets_it(warm, agent_dies):
     warm.rot()
-    start, mapper = warm.run("cached"), warm.mapper()
+    start, mapper = warm.run("cached", keep_if_damaged=True), warm.mapper()
     assert warm.metric("damaged_files_total") == 0
 
     def reads_right_under_pressure() -> bool:

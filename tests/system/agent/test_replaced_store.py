@@ -6,6 +6,7 @@ import tomli_w
 
 from tests.support.clusters.local import PATIENCE_S, eventually, publish, restart_agent
 from tests.support.servers import engine
+from weightline.client import State
 from weightline.lab.disks import flip_byte
 from weightline.records.pods import COPY_DAMAGED
 
@@ -30,3 +31,4 @@ def test_a_server_on_the_former_folder_runs_on_until_that_has_wrong_bytes(up, tm
         flip_byte(max((former / "copies/m@1").iterdir(), key=lambda path: path.stat().st_size))
         assert verdicts() == [(("m:1",), ("m:1",))]
         eventually(lambda: (reason := client.get_start(start.id).reason) and reason.cause == COPY_DAMAGED)
+        eventually(lambda: client.get_start(start.id).state is State.FAILED)

@@ -67,10 +67,7 @@ def test_no_prestart_opens_a_port_that_routers_use_before_it_has_weights(up, tmp
         eventually(lambda: client.get_start(first.id).state is State.FAILED)
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="its hooks need the port that routers hold"
-)
-def test_a_replica_that_is_launched_again_answers_nobody_before_it_has_its_attachments(up, tmp_path):
+def test_no_server_answers_at_a_replicas_port_without_its_attachments(up, tmp_path):
     runtime = engine.runtime(folder := tmp_path / "engine")
     (file := tmp_path / "runtimes.toml").write_text(tomli_w.dumps({"runtimes": {"engine": runtime}}))
     cluster = up(machines=1, controllers=1, runtimes=str(file))
@@ -78,6 +75,8 @@ def test_a_replica_that_is_launched_again_answers_nobody_before_it_has_its_attac
         publish(cluster, version)
     with cluster.client() as client:
         client.wait_for_deployment(client.scale("chat", "m:1", 1, runtime="engine"))
+        client.wait_for_deployment(client.scale("other", "m:1", 1, runtime="engine"))
+        (other,) = client.endpoints("other")
         client.attach("chat", "sql", "lora:1")
         (first,) = eventually(lambda: client.endpoints("chat", attached="sql"))
         run_replicas(cluster, "m:1")
@@ -85,9 +84,21 @@ def test_a_replica_that_is_launched_again_answers_nobody_before_it_has_its_attac
         eventually(lambda: client.get_start(first.id).reason)
     (folder / "hold-attach").touch()
     marked("WEIGHTLINE_START_ID", first.id)[0].kill()
-    eventually(lambda: engine.notes(folder, "attach")[1:])
-    with suppress(OSError), urlopen(f"http://{first.endpoint}/ask/sql", timeout=30) as answer:
-        pytest.fail(f"it answered {answer.read()}")
+    # Another replica ends later, so its new server shows that the agent has had the time.
+    eventually(lambda: not marked("WEIGHTLINE_START_ID", first.id))
+    marked("WEIGHTLINE_START_ID", other.id)[0].kill()
+    eventually(lambda: engine.notes(folder, "start")[2:] and answers(other))
+    assert len(engine.notes(folder, "start")) == 3 and not answers(first)
+    cluster.fault("heal", "m0")
+    (folder / "hold-attach").unlink()
+    with cluster.client() as client:
+        eventually(lambda: [each for each in client.endpoints("chat", attached="sql") if each.id != first.id])
+
+
+def answers(start) -> bool:
+    with suppress(OSError), urlopen(f"http://{start.endpoint}/", timeout=30):
+        return True
+    return False
 
 
 def test_after_a_power_cut_no_read_shows_a_dead_replica_as_well(up):

@@ -32,7 +32,7 @@ def test_pages_that_are_locked_for_one_version_hide_no_rot_from_the_repair_of_an
     machine.make_resident("m:2", notes=100)
     assert machine.weights("m:1").samefile(machine.weights("m:2"))
     machine.rot("m:1")
-    (first,) = run_replicas(machine.cluster, "m:1", runtime="reader")
+    (first,) = run_replicas(machine.cluster, "m:1", runtime="reader", keep_if_damaged=True)
     eventually(lambda: is_flagged(machine, first))
     (second,) = run_replicas(machine.cluster, "m:2", runtime="reader")
     assert machine.on_disk("m:2") == right and machine.ask(second, "direct") == right

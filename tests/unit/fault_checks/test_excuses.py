@@ -106,17 +106,19 @@ def test_a_loss_that_a_restore_undid_is_judged_by_its_own_time(cause: list[Entry
 
 
 @pytest.mark.parametrize(
-    ("deployment", "at", "machine", "copy", "excused"),
+    ("fields", "at", "machine", "copy", "excused"),
     [
-        ("d", 135, "m0", "v:1", True),
-        (None, 135, "m0", "v:1", False),
-        ("d", 135, "m1", "v:1", False),
-        ("d", 135, "m0", "v:2", False),
-        ("d", 20, "m0", "v:1", False),
+        ({"deployment": "d"}, 135, "m0", "v:1", True),
+        ({}, 135, "m0", "v:1", True),
+        ({"keep_if_damaged": True}, 135, "m0", "v:1", False),
+        ({"runtime": "pin"}, 135, "m0", "v:1", False),
+        ({"deployment": "d"}, 135, "m1", "v:1", False),
+        ({"deployment": "d"}, 135, "m0", "v:2", False),
+        ({"deployment": "d"}, 20, "m0", "v:1", False),
     ],
 )
-def test_a_stop_for_damage_needs_that_damage(deployment, at, machine, copy, excused):
-    end = event(139, start("failed", reason=REASON, deployment=deployment))
+def test_a_stop_for_damage_needs_that_damage(fields, at, machine, copy, excused):
+    end = event(139, start("failed", reason=REASON, **fields))
     found = reported([damage(at, "flip", machine) | {"copies": [copy]}, end])
     assert ("ended_without_cause" not in found) == excused
 

@@ -148,7 +148,10 @@ PLANTED = [
     ("stream_broken", [event(9, start("placed"))]),
     ("launched_twice", RESTART),
     ("launched_twice", [*NO_CATALOG, server(7, "died"), launch(8, process="y", machine="m2")]),
-    ("not_restarted", [*NO_CATALOG, server(7, "died")]),
+    (
+        "not_restarted",
+        [event(5.5, start(attachments={})), NO_CATALOG[0], NO_CATALOG[1] | {"asked": 5.2}, server(7, "died")],
+    ),
     ("not_as_asked", [call(8, "POST /v1/starts", plain(), body=ASKED), launch(9, start="p", machine="m2")]),
     (
         "ended_without_cause",

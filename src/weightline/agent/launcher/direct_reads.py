@@ -42,7 +42,7 @@ _Step = tuple[int, int, int, int]
 class Hold:
     """Applies to this thread, and to the threads and processes that it starts from now on."""
 
-    def __init__(self, on_change: "Callable[[bool], None]") -> None:
+    def __init__(self, on_change: "Callable[[bool], None]", allows_rings: bool = False) -> None:
         """`on_change` hears whether any call is being held. Raises OSError if this machine cannot do it."""
         system = os.uname()
         release = tuple(
@@ -51,9 +51,8 @@ class Hold:
         if system.machine not in _MACHINES or release < _OLDEST_LINUX:
             raise OSError(errno.ENOSYS, "this kernel cannot hold a system call")
         calls = _MACHINES[system.machine]
-        steps = [
-            code | true << 16 | false << 24 | operand << 32 for code, true, false, operand in _filter(calls)
-        ]
+        rules = _filter(calls, allows_rings)
+        steps = [code | true << 16 | false << 24 | operand << 32 for code, true, false, operand in rules]
         code = (ctypes.c_uint64 * len(steps))(*steps)
         program = (ctypes.c_uint64 * 2)(len(steps), ctypes.addressof(code))
         check("prctl", libc.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0))))
@@ -109,7 +108,7 @@ def can_hold() -> bool:
     return bool(worked)
 
 
-def _filter(calls: dict[str, int]) -> list[_Step]:
+def _filter(calls: dict[str, int], allows_rings: bool) -> list[_Step]:
     hold, allow = (_RETURN, 0, 0, _HOLD), (_RETURN, 0, 0, _ALLOW)
 
     def argument(index: int) -> _Step:
@@ -133,6 +132,6 @@ def _filter(calls: dict[str, int]) -> list[_Step]:
     steps += [(_LOAD, 0, 0, _NUMBER_AT), *hold_if(_IF_AT_LEAST, _X32)]
     for name, rule in rules.items():
         steps += [(_IF_EQUAL, 0, len(rule) + 1, calls[name]), *rule, allow] if name in calls else []
-    for number in (_OPENAT2, _IO_URING_SETUP, calls["copy_file_range"]):
+    for number in (_OPENAT2, calls["copy_file_range"], *(() if allows_rings else (_IO_URING_SETUP,))):
         steps += hold_if(_IF_EQUAL, number)
     return [*steps, allow]

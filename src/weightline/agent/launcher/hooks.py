@@ -17,6 +17,8 @@ from weightline.records.base import Data
 ON_ATTACH, ON_DETACH, ON_LOAD = "on_attach", "on_detach", "on_load"
 HOOK_PLACEHOLDERS = ("name", "dir")
 """Besides the runtime's own, of which `{version}` is that of the copy."""
+HOOK_TOKEN = "hook_token"
+"""The placeholder of a secret that only a server and its hooks know."""
 OF_PLACED_STARTS = {"start_id", "rank", "head_host", "head_port", "hosts"}
 """The placeholders that a prestarted process does not get. Its hooks do."""
 _VARIABLES = OF_PLACED_STARTS | {"version", "model_dir"}
@@ -70,12 +72,15 @@ class ServerHooks(Data):
             environment = {f"WEIGHTLINE_{key.upper()}": values[key] for key in _VARIABLES - {*self.params}}
             command = [fill(word, values) for word in hook.command]
             return call | {"command": command, "environment": environment, "stdin": stdin}
+        headers = {"Host": endpoint(self.host, self.port), "Content-Type": "application/json"}
+        if HOOK_TOKEN not in self.params and (token := values.get(HOOK_TOKEN)):
+            headers["Authorization"] = f"Bearer {token}"
         return call | {
             "address": (self.address, self.port),
             "must_listen": self.must_listen,
             "path": fill(hook.http, {name: quote(value) for name, value in values.items()}),
             "body": json.encode({} if hook.json is None else _filled(hook.json, values)),
-            "headers": {"Host": endpoint(self.host, self.port), "Content-Type": "application/json"},
+            "headers": headers,
         }
 
 

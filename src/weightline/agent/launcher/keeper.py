@@ -199,7 +199,7 @@ class _Parent:
             if not self._private:
                 mounting.begin_mounts()
             if self._launch_spec.holds_direct_reads:
-                self._hold = Hold(lambda waits: _tell(self._record, reads_wait=waits))
+                self._hold = Hold(lambda waits: self._note(reads_wait=waits), self._launch_spec.allows_rings)
         except OSError as error:
             return error
         return None

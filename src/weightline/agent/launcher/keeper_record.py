@@ -110,6 +110,8 @@ class LaunchSpec(SimpleNamespace):
     """The fields of its `Exposure`, unless it is not confined."""
     holds_direct_reads: bool = False
     """For as long as the notes say `must_hold`."""
+    allows_rings: bool = False
+    """The making of an io_uring is not held."""
     main_copy: Mount | None = None
     """None for a prestarted process, which gets all its copies with its first load."""
     further_copies: tuple[Mount, ...] = ()

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from weightline.agent.launcher.checksum import Entry
 from weightline.agent.launcher.gpus import order_variable
-from weightline.agent.launcher.hooks import OF_PLACED_STARTS, ServerHooks
+from weightline.agent.launcher.hooks import HOOK_TOKEN, OF_PLACED_STARTS, ServerHooks
 from weightline.agent.launcher.keeper_record import (
     DIR_VARIABLE,
     SCRATCH,
@@ -239,10 +239,7 @@ class LaunchSpecBuilder:
             given.cache_dir,
             by_bus=given.by_bus,
             is_confined=confined,
-            holds_reads=given.may_hold_reads
-            and confined
-            and not runtime.daemon
-            and runtime.direct_io is None,
+            holds_reads=given.may_hold_reads and confined and not (runtime.daemon or runtime.direct_io),
             listens=start.rank == 0 or runtime.ready.ranks == "all",
             head_port=0 if start.rank else given.head_port,
             prestarted_at=time.monotonic() if runtime.prestart else None,
@@ -279,6 +276,7 @@ class LaunchSpecBuilder:
             stdin=b"",
             exposure=vars(exposure) if confined else None,
             holds_direct_reads=launched.holds_reads,
+            allows_rings=runtime.direct_io is False,
             main_copy=None if runtime.prestart else mount_of(self._root, start.spec.copy),
             further_copies=tuple(mount_of(self._root, copy) for copy in start.spec.with_versions.values()),
             has_hooks=bool(hooks),
@@ -327,6 +325,7 @@ class LaunchSpecBuilder:
             "scratch_dir": SCRATCH,
             "cache_dir": seen_at.get("cache_dir"),
             "port": given.port,
+            HOOK_TOKEN: os.urandom(16).hex() if HOOK_TOKEN in runtime.placeholders else "",
             "host": given.listen,
             "gpus": len(start.gpus),
             "gpu_devices": ",".join(given.devices),

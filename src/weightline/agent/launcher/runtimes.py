@@ -15,6 +15,7 @@ from weightline.agent.launcher.checksum import STARTUP
 from weightline.agent.launcher.commands import code_in, container_client, mount_read_only
 from weightline.agent.launcher.hooks import (
     HOOK_PLACEHOLDERS,
+    HOOK_TOKEN,
     OF_PLACED_STARTS,
     ON_ATTACH,
     ON_DETACH,
@@ -50,12 +51,13 @@ PLACEHOLDERS = (
     "version",
     "deployment",
     "machine",
+    HOOK_TOKEN,
     *OF_GROUPS,
 )
 WITH = "with."
 MIN_GRACE_S = 10.0
 ATTACH_TIMEOUT_S = 120.0
-_NEW_PLACEHOLDERS = {"cache_dir", "gpu_devices", "deployment", *OF_GROUPS}
+_NEW_PLACEHOLDERS = {"cache_dir", "gpu_devices", "deployment", HOOK_TOKEN, *OF_GROUPS}
 """Runtimes written for earlier releases may have params of these names, which then take their place."""
 _LOOKS_LIKE_PLACEHOLDER = re.compile(r"(?<![${%])\{ *([A-Za-z_][\w. -]*?) *\}")
 _LOOK_EVERY_S = 0.5
@@ -107,7 +109,10 @@ class Runtime(Config, kw_only=True):
     """It spares a new release its compiling. It is off because an engine that caches weights would serve old
     ones; turn it on where each entry's key covers all that it depends on (journal/inherited-caches.md)."""
     direct_io: bool | None = None
-    """Whether its servers read past the page cache. Without it they may, and such reads are held at first."""
+    """Whether its servers read past the page cache. Otherwise such reads are held at first.
+
+    False says that its io_urings make none, so those are not held.
+    """
     on_attach: Hook | None = None
     on_detach: Hook | None = None
     on_load: Hook | None = None
@@ -204,7 +209,7 @@ class Runtime(Config, kw_only=True):
 
     def reading(self, can_hold_reads: bool) -> Reading:
         """Only a server under a keeper can be paused, or have its direct reads held."""
-        can_shield = self.loading is Loading.EARLY and (self.direct_io is False or can_hold_reads)
+        can_shield = self.loading is Loading.EARLY and can_hold_reads
         return Reading(self.loading, can_shield, checks_itself=self.on_load is _CHECK)
 
     @property
@@ -275,7 +280,7 @@ class Runtime(Config, kw_only=True):
                 continue
             meant = [each for each in known if _letters(each) == _letters(name)]
             if not is_code or (
-                meant and not name.isupper() and meant[0] not in (*OF_GROUPS, *HOOK_PLACEHOLDERS)
+                meant and not name.isupper() and meant[0] not in (*OF_GROUPS, *HOOK_PLACEHOLDERS, HOOK_TOKEN)
             ):
                 fix = f"give it a default in `params`, or use one of {', '.join(placeholders)}, {WITH}NAME"
                 fix = f"did you mean {{{meant[0]}}}?" if meant else fix
@@ -309,6 +314,10 @@ def load_runtimes(path: Path | str | None) -> dict[str, Runtime]:
         raise WeightlineError(
             Code.BAD_CONFIG, f"{path}: the runtime {min(taken)} is built in; use another name"
         )
+    for name, runtime in defined.items():
+        if HOOK_TOKEN not in runtime.placeholders and any(hook.http for hook in runtime.hooks.values()):
+            message = "any client of the runtime %s can call its `http` hooks; have the server demand {%s}"
+            log.warning(message, name, HOOK_TOKEN)
     try:
         return BUILT_IN | {name: _guard_container(runtime) for name, runtime in defined.items()}
     except ValueError as error:

@@ -34,6 +34,8 @@ class StartOptions(TypedDict, total=False):
     priority: int
     preemptible: bool
     """It gives way to any start of a higher `priority`."""
+    keep_if_damaged: bool
+    """Its server runs on if its copy is found damaged."""
     anywhere: bool
     regions: str | Sequence[str]
     digest: str | None

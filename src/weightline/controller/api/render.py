@@ -99,6 +99,7 @@ class Renderer:
             attachments=self.attached.of(start),
             launched_as=start.launched_as,
             wanted_at=start.wanted_at,
+            keep_if_damaged=start.spec.keep_if_damaged,
             next_version=start.next_version if start.reload else None,
             reloaded_at=start.reloaded.at if start.reloaded else None,
             team=(team_of(start, self._state.teams) if self._state.teams else start.spec.team) or None,

@@ -35,6 +35,7 @@ def spec_of(body: StartsBody | DeploymentBody, team: str = "") -> StartSpec:
         body.priority,
         body.preemptible,
         team=team,
+        keep_if_damaged=isinstance(body, StartsBody) and body.keep_if_damaged,
     )
     spec.check()
     if isinstance(body, StartsBody) and body.regions and not body.anywhere:

@@ -21,6 +21,7 @@ from weightline.protocol.messages import ReadLogs
 from weightline.records import views
 from weightline.records.commands import CreateStarts
 from weightline.records.names import shown
+from weightline.records.levels import MIRRORS_LEVEL, require_format
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, Start, State, member_id
 from weightline.records.teams import own_key
@@ -63,6 +64,8 @@ async def create_starts(
     with the same key.
     """
     check_could_exist(body.version)
+    if body.keep_if_damaged:
+        require_format(api.core.catalog.format, MIRRORS_LEVEL, "`keep_if_damaged`")
     its_key = body.key or key or own_key(secrets.token_hex(16), viewer.team)
     command = CreateStarts(its_key, spec_of(body, viewer.team), body.replicas)
     await check_digest(api, body)

@@ -56,7 +56,8 @@ GPU_WAIT_S = 60.0
 class Holdings:
     """Follows the orders for each start, and grants pins and launches once the copies have been checked."""
 
-    def __init__(self, actions_due: ActionQueue) -> None:
+    def __init__(self, actions_due: ActionQueue, default_runtime: str | None) -> None:
+        self._default_runtime = default_runtime
         self.holds: dict[str, Hold] = {}
         self.pods = Pods(self.holds, actions_due)
         self.loads = Loads(self.holds, actions_due, self.give_up)
@@ -307,10 +308,13 @@ class Holdings:
         if hold.phase is not Phase.STOPPING:
             hold.reason = event.reason
         hold.phase, hold.trouble, hold.damage, hold.blamed = Phase.EXITED, None, None, to_blame(hold)
+        had_attachments = any(load.key[0] and load.ready_at < inf for load in hold.loads.values())
         self.loads.review(hold)
         orders, ordered = self._orders, self._ordered.get(event.start_id)
         if not (orders and orders.custody and ordered and ordered.spec == hold.start.spec):
             return
+        if had_attachments and ordered.endpoint:
+            return  # Routers would reach the next server on that port before its hooks had run.
         if restart := restarts.after(ordered, hold.reason, hold.restart):
             again = self.holds[event.start_id] = Hold(ordered, Phase.PINNED, restart=restart)
             self.loads.rule_out(again, hold.blamed)
@@ -409,10 +413,12 @@ class Holdings:
             self._stop(hold, Reason(Code.NOT_READY, message))
 
     def _distrust(self, hold: Hold, version: str, ordered: Start | None) -> None:
-        """Stops one that will be replaced, was never offered or is held. Others are for their owners."""
+        """Ending a `pin` would stop no server, and let the repair change the files under one."""
         found = f"its copy of {version} was found damaged"
         is_of_no_use = hold.held_since < inf or (ordered and hold.phase is Phase.STARTING)
-        if (ordered or hold.start).deployment or is_of_no_use:
+        start = ordered or hold.start
+        is_owners = start.spec.keep_if_damaged or start.serves_an_outside_server(self._default_runtime)
+        if start.deployment or is_of_no_use or not is_owners:
             self._stop(hold, Reason(Code.DISK_ERROR, f"the server was stopped because {found}", COPY_DAMAGED))
         else:
             message = f"{found}, so its answers may be wrong; stop it, and the copy is repaired"

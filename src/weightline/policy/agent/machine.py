@@ -83,7 +83,7 @@ class AgentState:
         if settings.disk_bytes_per_s:
             self.verifier.disk_bytes_per_s = settings.disk_bytes_per_s
         self.custodian = Custodian(self.store, self.verifier, self._actions_due)
-        self.holdings = Holdings(self._actions_due)
+        self.holdings = Holdings(self._actions_due, settings.default_runtime)
         prestarted = self.holdings.prestarts.reading_of
         self._beneath = Beneath(self.store, self.memory, self.verifier, self._actions_due, prestarted)
         self.deadlines = Deadlines(self.holdings, self._actions_due, settings.default_runtime)

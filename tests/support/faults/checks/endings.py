@@ -104,7 +104,8 @@ def _may_fail(history: History, end: Sighting) -> bool:
         return True  # Its stop may have been carried out, and then forgotten.
     ended_by = end.at + history.fault_clock_error_s
     has_run = any(one.state == "running" for one in history.sightings[name])
-    if (end.start["deployment"] or not has_run) and _had_wrong_bytes(history, end):
+    is_owners = end.start["runtime"] == "pin" or end.start.get("keep_if_damaged")
+    if (end.start["deployment"] or not (has_run and is_owners)) and _had_wrong_bytes(history, end):
         return True
     if has_run and end.start["runtime"] == "pin":
         return history.suffered(machine, known_from, ended_by, RESTARTED)

@@ -104,7 +104,7 @@ def test_a_write_between_pin_and_placement_is_noticed():
 
 def test_a_damaged_pinned_copy_is_withdrawn_at_once_and_repaired_after_its_server():
     scene = Scene(2000 * MB)
-    running = scene.run(MODEL)
+    running = scene.run(MODEL, keep_if_damaged=True)
     scene.agent.corrupt("a")
     late = scene.queue(MODEL)
     scene.settle()
@@ -158,7 +158,7 @@ def test_a_disk_from_another_cluster_cannot_pass_off_other_bytes_under_the_same_
 
 def test_a_server_is_not_trusted_once_its_name_is_saved_with_other_bytes():
     scene = Scene()
-    running = scene.run(manifest_of("m:1", a=300 * MB, earlier=300 * MB))
+    running = scene.run(manifest_of("m:1", a=300 * MB, earlier=300 * MB), keep_if_damaged=True)
     scene.manifests["m:1"] = MODEL
     scene.send_orders()
     scene.settle()

@@ -28,7 +28,7 @@ def is_told(scene: Scene, start: str) -> bool:
 @pytest.mark.parametrize("forgetting", ["restart", "new survey"])
 def test_damage_under_a_server_outlasts_a_restart_and_ends_with_the_repair(forgetting):
     scene = Scene(2000 * MB)
-    running = scene.run(MODEL)
+    running = scene.run(MODEL, keep_if_damaged=True)
     scene.agent.corrupt("a", silently=True)
     verify(scene)
     for _ in range(2):
@@ -47,7 +47,7 @@ def test_damage_under_a_server_outlasts_a_restart_and_ends_with_the_repair(forge
 
 def test_damage_outlasts_a_loss_of_power_and_the_copy_is_then_repaired():
     scene = Scene()
-    scene.run(MODEL)
+    scene.run(MODEL, keep_if_damaged=True)
     scene.agent.corrupt("a", silently=True)
     verify(scene)
     scene.agent.lose_power(Random(0), survival=0)
@@ -59,7 +59,7 @@ def test_damage_outlasts_a_loss_of_power_and_the_copy_is_then_repaired():
 
 def test_a_mark_that_cannot_be_written_holds_nothing_up_and_is_written_later():
     scene = Scene()
-    scene.run(MODEL)
+    scene.run(MODEL, keep_if_damaged=True)
     scene.agent.corrupt("a", silently=True)
     scene.agent.disk_fails = lambda: True
     verify(scene)
@@ -72,10 +72,19 @@ def test_a_mark_that_cannot_be_written_holds_nothing_up_and_is_written_later():
     assert scene.inventory == ()
 
 
-def test_a_replica_on_wrong_bytes_is_stopped_with_a_reason():
+def test_a_pin_on_wrong_bytes_stays_since_its_owners_server_would_run_on():
+    scene = Scene()
+    pin = scene.run(MODEL, runtime="pin")
+    scene.agent.corrupt("a", silently=True)
+    verify(scene)
+    assert scene.phase(pin) is Phase.READY and is_told(scene, pin) and not scene.agent.is_whole(MODEL)
+
+
+@pytest.mark.parametrize("deployment", ["chat", None])
+def test_a_server_on_wrong_bytes_is_stopped_with_a_reason(deployment):
     scene = Scene()
     replica = scene.run(MODEL)
-    scene.change(replica, deployment="chat")
+    scene.change(replica, deployment=deployment)
     scene.agent.corrupt("a", silently=True)
     verify(scene)
     assert scene.phase(replica) is Phase.EXITED and is_told(scene, replica)
@@ -84,7 +93,7 @@ def test_a_replica_on_wrong_bytes_is_stopped_with_a_reason():
 
 def test_a_probe_that_succeeds_does_not_clear_the_reason_of_a_server_on_wrong_bytes():
     scene = Scene()
-    running = scene.run(MODEL)
+    running = scene.run(MODEL, keep_if_damaged=True)
     scene.agent.disk.take(actions.Remove("copies/m@1/w/b"))
     del scene.agent.servers[running].files["copies/m@1/w/b"]
     verify(scene)

@@ -15,12 +15,12 @@ from weightline.records.reports import Phase
 from weightline.records.starts import Member, State
 
 
-def crashed(wanted: tuple[Wanted, ...] = (), **fields: object) -> tuple[Scene, str]:
+def crashed(wanted: tuple[Wanted, ...] = (), has_port: bool = True, **fields: object) -> tuple[Scene, str]:
     scene = Scene()
     scene.custody = CustodyOrders()
     name = scene.run(manifest_of("a:1", a=10 * MB), (0,))
     scene.manifests["lora:1"], scene.attachments = manifest_of("lora:1", lora=MB), {name: wanted}
-    scene.change(name, **{"deployment": "chat", "endpoint": "m0:15001"} | fields)
+    scene.change(name, **{"deployment": "chat", "endpoint": "m0:15001" if has_port else None} | fields)
     scene.settle()
     scene.agent.end_server(name)
     return scene, name
@@ -111,8 +111,15 @@ def test_an_end_that_is_ordered_meanwhile_holds(is_lost):
     assert scene.agent.launches == [name] and not scene.agent.state.holdings.pinned()
 
 
-def test_its_attachments_are_asked_for_again_with_no_new_orders():
+def test_none_opens_a_port_at_which_routers_expect_an_attachment():
     scene, name = crashed(wanted=(Wanted("lora", "lora:1", 1),))
+    tick(scene, 2)
+    scene.settle()
+    assert scene.agent.launches == [name] and scene.phase(name) is Phase.EXITED
+
+
+def test_one_with_no_port_is_given_its_attachments_again_with_no_new_orders():
+    scene, name = crashed(wanted=(Wanted("lora", "lora:1", 1),), has_port=False)
     tick(scene, 2)
     scene.settle()
     assert [(load.name, load.step) for load in scene.holding(name).loads] == [("lora", Step.LOADED)]

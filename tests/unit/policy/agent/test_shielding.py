@@ -24,7 +24,7 @@ def scene() -> Scene:
     return made
 
 
-def launched(scene: Scene, runtime: str = "cached", model=MODEL) -> str:
+def launched(scene: Scene, runtime: str = "cached", model=MODEL, **options) -> str:
     """Leaves every read of the disk itself undone."""
 
     def checks():
@@ -34,7 +34,7 @@ def launched(scene: Scene, runtime: str = "cached", model=MODEL) -> str:
         return [*(turn for job, turn in turns if job not in reads), *others]
 
     scene.now += 0.01
-    start = scene.queue(model, runtime=runtime)
+    start = scene.queue(model, runtime=runtime, **options)
     scene.settle(checks)
     if scene.phase(start) is Phase.PINNED:
         scene.place(start)
@@ -42,8 +42,8 @@ def launched(scene: Scene, runtime: str = "cached", model=MODEL) -> str:
     return start
 
 
-def started(scene: Scene, runtime: str = "cached", model=MODEL) -> str:
-    start = launched(scene, runtime, model)
+def started(scene: Scene, runtime: str = "cached", model=MODEL, **options) -> str:
+    start = launched(scene, runtime, model, **options)
     scene.settle(scene.agent.server_chores)
     if scene.phase(start) is Phase.READY:
         scene.change(start, state=State.RUNNING)
@@ -143,7 +143,7 @@ def test_no_private_copy_gives_way_to_a_shared_file_whose_disk_was_not_read():
 
 def test_after_a_failed_read_the_pages_stay_locked_until_the_server_has_gone(scene):
     scene.agent.rot_beneath("b")
-    start = started(scene)
+    start = started(scene, keep_if_damaged=True)
     scene.settle()
     scene.agent.squeeze(tell=True)
     assert scene.holding(start).reason.cause == COPY_DAMAGED and scene.inventory == ()
@@ -321,7 +321,7 @@ def test_a_small_copy_is_read_before_its_pin_only_while_the_disk_is_quick(scene)
 def test_a_server_that_could_never_go_on_is_stopped_once_its_copy_is_found_damaged(scene, is_held):
     resting(scene)
     scene.agent.rot_beneath("b")
-    start = started(scene, "held")
+    start = started(scene, "held", keep_if_damaged=True)
     if is_held:
         scene.agent.tell(events.ReadsWaiting(start))
     scene.wait(2 * LONGEST_DELAY_S)

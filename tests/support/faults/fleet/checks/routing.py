@@ -129,6 +129,7 @@ def due_restarts(record: FleetRecord) -> Iterator[tuple[str, bool]]:
                 and all(
                     one["state"] == "running" and not (one["reason"] or one["next_version"]) for one in seen
                 )
+                and not any(one["attachments"] for one in seen)
                 and not record.had_trouble(start, outage["asked"] - SETTLING_S, outage["at"])
             ):
                 for death in (one for one in record.deaths[server_of(start)][:MOST_RESTARTS]):
