@@ -688,6 +688,8 @@ class FakeAgent:
                 free = self.free()
                 if free and not Room(entry.bytes - len(file.content)).fits_in(free):
                     return self.tell(self._failure(order.job, order.folder, full=True))
+                if file in self.rotten:  # A loss of power that undoes this write brings the rot back.
+                    file.synced = Weights(right.size, None)
                 for each in (self.rotten, self.uncached, self.locked.get(0, set())):
                     each.discard(file)
                 self._hashed_at.pop(file, None)
