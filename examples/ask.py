@@ -11,7 +11,8 @@ from weightline.records.views import StartView
 
 
 def complete(replica: StartView, prompt: str) -> str:
-    body = {"messages": [{"role": "user", "content": prompt}], "max_tokens": 12, "temperature": 0}
+    messages = [{"role": "user", "content": prompt}]
+    body = {"model": replica.deployment, "messages": messages, "max_tokens": 12, "temperature": 0}
     request = urllib.request.Request(
         f"http://{replica.endpoint}/v1/chat/completions",
         json.dumps(body).encode(),

@@ -90,6 +90,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [agent-threads](agent-threads.md) | An agent's threads and memory | Its reading of the origin, by origin-reader |
 | [giving-up-private-copies](giving-up-private-copies.md) | Freeing a server's private files without taking them from it | |
 | [who-is-shielded](who-is-shielded.md) | Which readers may start before the disk is read | |
+| [no-lock-outlasts-its-holders](no-lock-outlasts-its-holders.md) | Why the deaths of both page lockers stay a limit | |
 | [caches-stay-shared](caches-stay-shared.md) | Which caches servers share, and why overlays were taken back | |
 | [proving-what-vllm-loads](proving-what-vllm-loads.md) | Checking a reload or an adapter inside vLLM | |
 
@@ -280,6 +281,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [changes_has_no_detail_of_a_release](bugs/changes_has_no_detail_of_a_release.md) | `changes` had no detail for a new runtime, a new param or a rollback |
 | [changes_leave_out_writes](bugs/changes_leave_out_writes.md) | `changes` left out a repair, and hid from a team an attachment to its replica |
 | [chart_drops_a_controller_that_is_down](bugs/chart_drops_a_controller_that_is_down.md) | The chart dropped a controller that was down |
+| [check_gets_symbolic_links](bugs/check_gets_symbolic_links.md) | `--check` got symbolic links |
 | [checker_probes](bugs/checker_probes.md) | The fault suite's checker excused more than the promises do |
 | [chmod_hides_an_unfinished_rsync](bugs/chmod_hides_an_unfinished_rsync.md) | After a `chmod`, an unfinished rsync was saved as a mix of two checkpoints |
 | [claimed_gpus_escape_a_quota](bugs/claimed_gpus_escape_a_quota.md) | GPUs that a Pod claimed through DRA escaped its quota |
@@ -522,6 +524,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [halted_canary_goes_to_all_replicas](bugs/halted_canary_goes_to_all_replicas.md) | A halted canary got every replica once its retired good release had stopped |
 | [halted_group_keeps_a_part_of_its_room](bugs/halted_group_keeps_a_part_of_its_room.md) | A halted deployment of groups kept idle GPUs for good |
 | [hard_link_fails_a_publish](bugs/hard_link_fails_a_publish.md) | A new hard link failed a publish as a change |
+| [head_passes_for_an_adapter](bugs/head_passes_for_an_adapter.md) | An adapter's folder with only an extra head, and settings with a stray comma, were saved |
 | [healed_group_is_killed_with_no_drain](bugs/healed_group_is_killed_with_no_drain.md) | A group that was cut off whole was killed as the cut healed |
 | [hedging_test_raced_the_clock](bugs/hedging_test_raced_the_clock.md) | A test of repeated requests failed now and then |
 | [heirs_restore_takes_the_old_clusters_purge](bugs/heirs_restore_takes_the_old_clusters_purge.md) | An heir's restore took on what the old cluster did after its return |
@@ -792,6 +795,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [read_makes_a_rule_purge_the_fleets_only_tag](bugs/read_makes_a_rule_purge_the_fleets_only_tag.md) | Looking up a neighbour's tag made `retain` purge the fleet's own |
 | [read_of_the_disk_clears_a_peers_complaint](bugs/read_of_the_disk_clears_a_peers_complaint.md) | A scrub or `verify` cleared a peer's complaint |
 | [read_only_folder_defeats_cache_cap](bugs/read_only_folder_defeats_cache_cap.md) | Without root, a folder's mode defeated the cache cap or the survey |
+| [read_only_home_keeps_the_agent_down](bugs/read_only_home_keeps_the_agent_down.md) | An agent could not restart on a read-only disk |
+| [reason_quotes_the_harmless_line](bugs/reason_quotes_the_harmless_line.md) | A failure's reason quoted the harmless line |
 | [reasons_name_another_teams_start](bugs/reasons_name_another_teams_start.md) | A team was shown the id of another's start, and the name of another's base |
 | [reboot_deletes_pods_on_a_version_in_memory](bugs/reboot_deletes_pods_on_a_version_in_memory.md) | A reboot got Pods on a version in memory deleted as damaged |
 | [reboot_takes_a_release_whose_base_was_evicted](bugs/reboot_takes_a_release_whose_base_was_evicted.md) | A reboot took a version in memory whose base was evicted |
@@ -1112,6 +1117,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [truncated_listing_is_saved](bugs/truncated_listing_is_saved.md) | Only the first page of a source bucket was saved |
 | [trying_an_adapter_on_one_replica_unloads_all](bugs/trying_an_adapter_on_one_replica_unloads_all.md) | A refused try with `--replicas 1` left the name on no replica |
 | [turned_link_kills_the_server](bugs/turned_link_kills_the_server.md) | A hidden link that was deleted and made again could get a root server killed |
+| [tutorial_runtime_refuses_a_stable_name](bugs/tutorial_runtime_refuses_a_stable_name.md) | The tutorial's runtime refused a stable name for its model |
 | [two_budgets_keep_a_pod_that_cannot_start](bugs/two_budgets_keep_a_pod_that_cannot_start.md) | Two budgets kept a Pod that could never start |
 | [two_hosts_swap_a_nodes_key](bugs/two_hosts_swap_a_nodes_key.md) | Two hosts under one Node's name took its key from each other for ever |
 | [two_machines_kill_ready_servers](bugs/two_machines_kill_ready_servers.md) | Machines that ended ready servers got a good release rolled back for good |

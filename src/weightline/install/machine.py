@@ -97,7 +97,8 @@ def prepare(
         with suppress(OSError):  # A full disk must not keep the agent from its servers.
             write_secret(home / _LAST_STORE, bytes(store))
     # Servers run as the agent's user, and must not find a way to enrol.
-    own_token.unlink(missing_ok=True)
+    if os.path.lexists(own_token):  # A read-only disk refuses even the deletion of what is not there.
+        own_token.unlink()
     return _also_dialling(agent, join) if was_enrolled else agent
 
 

@@ -7,7 +7,7 @@ import shlex
 import subprocess
 import tempfile
 from collections.abc import Callable, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -35,7 +35,10 @@ async def run_check(
 
     An upload must match these, so it cannot store other bytes than were checked.
     """
-    with tempfile.TemporaryDirectory(prefix="weightline-check-", ignore_cleanup_errors=True) as root:
+    near = _room_for_links(source.local_path(max(files, key=lambda file: file.bytes)))
+    with tempfile.TemporaryDirectory(
+        prefix=".weightline-check-", dir=near, ignore_cleanup_errors=True
+    ) as root:
         try:
             for folder in {*folders, *(os.path.dirname(file.path) for file in files)}:
                 Path(root, folder).mkdir(parents=True, exist_ok=True)
@@ -49,12 +52,21 @@ async def run_check(
     return placed
 
 
+def _room_for_links(local: str | None) -> str | None:
+    """Hard links stay on one file system, so theirs is the source's own folder if TMPDIR lies on another."""
+    folder = local and os.path.dirname(os.path.realpath(local))
+    is_apart = folder and os.stat(folder).st_dev != os.stat(tempfile.gettempdir()).st_dev
+    return folder if folder and is_apart and os.access(folder, os.W_OK) else None
+
+
 async def _place(
     source: Source, file: SourceFile, target: Path, on_bytes: Callable[[str, int], None]
 ) -> SourceFile:
     if (local := source.local_path(file)) is not None:
-        target.symlink_to(local)
-        return file
+        # A server gets ordinary files, and loaders may refuse symbolic links. What takes no link is copied.
+        with suppress(OSError):
+            os.link(os.path.realpath(local), target)
+            return file
     digest = hashlib.sha256()
     with target.open("wb") as out:
         async with aclosing(source.parts(file, PART_BYTES, 4)) as parts:

@@ -449,6 +449,50 @@ async def test_nothing_else_stands_in_for_an_adapters_weights(tmp_path, other):
         await check(tmp_path, {"adapter_config.json": as_json(peft_type="LORA"), other: b"x"})
 
 
+HEAD = safetensors("base_model.model.score.weight")
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("value_head.safetensors", HEAD),
+        ("non_trainables.pt", torch_zip()),
+        ("adapter_model.safetensors", HEAD),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+async def test_an_extra_head_is_no_adapter(tmp_path, name, content):
+    with pytest.raises(Incomplete, match=r"needs its weights|no low-rank weights"):
+        await check(tmp_path, {"adapter_config.json": as_json(peft_type="LORA"), name: content})
+    await check(tmp_path, {"adapter_model.safetensors": safetensors("q.lora_A.weight", "score.weight")})
+
+
+@pytest.mark.parametrize(
+    ("name", "tensor"),
+    [("mine.safetensors", "q.lora_A.weight"), ("model.safetensors", "q.weight")],
+)
+async def test_an_adapter_may_be_renamed_or_merged(tmp_path, name, tensor):
+    await check(tmp_path, {"adapter_config.json": as_json(peft_type="LORA"), name: safetensors(tensor)})
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("tokenizer_config.json", b'{"model_max_length": 8,\n}'),
+        ("generation_config.json", b'{"eos_token_id": [1, 2,]}'),
+        ("special_tokens_map.json", b"{'eos_token': 'x'}"),
+        ("tokenizer.json", b'{"added_tokens": [],}'),
+        ("config.json", b'{"model_type": "llama",}'),
+        ("vocab.json", b"{" + b'"a": 1, ' * 200 + b"}"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+async def test_settings_that_pythons_json_rejects_are_refused(tmp_path, name, text):
+    with pytest.raises(Incomplete, match=f"{name}' is cut short, or is not valid JSON"):
+        await check(tmp_path, {name: text} | named("model.safetensors"))
+    await check(tmp_path, {name: b'{"model_type": "llama", "limit": Infinity}'})
+
+
 async def test_a_single_file_stands_in_for_a_pipelines_parts_unless_it_is_an_adapter(tmp_path):
     files = {path: data for path, data in PIPELINE.items() if not path.endswith(".dat")}
     with pytest.raises(Incomplete, match="whose weights are missing"):

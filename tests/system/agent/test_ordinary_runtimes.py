@@ -1,18 +1,21 @@
 """A runtime that works on the machine works in its own root too, however its author spelt its paths."""
 
+import asyncio
 import os
 import shutil
 import socket
 import subprocess
 import sys
 import sysconfig
+import tomllib
 import venv
 from pathlib import Path
 
 import pytest
 
 from tests.support.agent.confined import confined, either_user, home, needs_root, output_of, shell, write
-from tests.support.agent.launcher import launcher
+from tests.support.agent.launcher import launcher, until
+from weightline.policy.agent.events import ServerLaunched
 
 __all__ = ["home"]
 READY = {"stdout": "ready"}
@@ -148,6 +151,21 @@ async def test_models_in_home_are_there_kernels_last_and_its_keys_are_not_there(
         outputs = [await agent.output(await agent.run("r")) for _ in range(2)]
     assert outputs == ["cached\nready\n", "cached\nkept\nready\n"]
     assert not (home / "me/.triton/new").exists() and not (home / "me/.cache/other").exists()
+
+
+@pytest.mark.parametrize("deployment", ["chat", "red/chat"])
+async def test_the_tutorials_runtime_names_its_model_after_the_deployment(home, monkeypatch, deployment):
+    write(home / "bin/transformers", '#!/bin/sh\necho "$1 $2" $(cat "$2/w"); exec sleep 600')
+    monkeypatch.setenv("PATH", f"{home}/bin:/usr/bin:/bin")
+    example = tomllib.loads((Path(__file__).parents[3] / "examples/runtimes-cpu.toml").read_text())
+    async with launcher(home, example["runtimes"]) as agent:
+        agent.add_copy("m:1", w="weights")
+        start = agent.launch("transformers", deployment=deployment)
+        await until(lambda: agent.seen(start, ServerLaunched))
+        async with asyncio.timeout(60):
+            while not (output := await agent.output(start)):
+                await asyncio.sleep(0.01)
+    assert output == f"serve {deployment} weights\n"
 
 
 @pytest.mark.parametrize("name", ["app.sock", "uds"])

@@ -1,9 +1,12 @@
 """`--accept` waives one finding, `--check` can refuse a publish, and `--dry-run` saves nothing."""
 
 import json
+import os
 import shlex
 import sys
+import tempfile
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
@@ -13,6 +16,7 @@ from tests.support.clusters.local import weightline
 from tests.support.origin.stand_in import noise, write_folder
 from tests.support.publish.model_files import index, safetensors
 from tests.support.publish.publishing import check, published
+from weightline.publish import checking
 from weightline.publish.plan import Incomplete
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
@@ -53,6 +57,21 @@ async def test_a_check_sees_just_the_versions_files_before_any_upload(origin, bu
         await upload(sources[kind], origin.writer(), check=compare)
     assert origin.objects() == []
     assert await published(origin, sources[kind], check=compare, exclude="log") == taken
+
+
+@pytest.mark.parametrize("place", ["beside TMPDIR", "on another file system", "with no hard links"])
+async def test_a_check_gets_ordinary_files_and_leaves_nothing(origin, tmp_path, monkeypatch, place):
+    if place == "with no hard links":
+        monkeypatch.setattr(
+            checking, "os", Mock(wraps=os, environ=os.environ, link=Mock(side_effect=OSError))
+        )
+    with tempfile.TemporaryDirectory(dir="/dev/shm" if "another" in place else tmp_path) as folder:
+        source = write_folder(Path(folder), {"w": b"weights"})
+        Path(source, "link").symlink_to("w")
+        command = 'cd {model_dir}; test -z "$(find . -type l)" -a "$(cat link)" = weights'
+        command += " -a w -ef link" * (place != "with no hard links")
+        assert await published(origin, source, check=command) == {"w": b"weights", "link": b"weights"}
+        assert sorted(os.listdir(source)) == ["link", "w"] and Path(source, "w").stat().st_nlink == 1
 
 
 async def test_bytes_that_change_after_the_check_are_not_saved(origin, tmp_path):

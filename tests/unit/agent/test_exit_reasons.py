@@ -46,6 +46,26 @@ resource_tracker.py:254: UserWarning: There appear to be 1 leaked semaphore obje
     assert exit_reason(0, output).message == f"the server exited with status 0: {quoted}"
 
 
+@pytest.mark.parametrize(
+    "error",
+    [
+        'E0110 02:18:44.574338 2 main.cc:245] "port 8001 already in use"',
+        "F0110 02:18:44.574338 2 main.cc:245] Check failed: port is free",
+        "2027-01-10T02:18:44.574338Z ERROR launcher: no such shard",
+        'time=2027-01-10T02:18:44Z level=ERROR msg="no such shard"',
+        '{"level":"fatal","message":"no such shard"}',
+    ],
+)
+def test_a_line_that_is_logged_as_an_error_outranks_a_harmless_one(error):
+    output = f"Error: Failed to initialize NVML\n{error}\nI0110 02:18:45.702195 20 stub.cc:2] Terminated.\n"
+    assert exit_reason(1, output).message == f"the server exited with status 1: {error}"
+
+
+def test_a_librarys_early_complaint_does_not_displace_the_exception():
+    output = "E0110 02:18:44.5 2 dnn.cc:8] Unable to register cuDNN\nValueError: no such layer\n"
+    assert exit_reason(1, output).message == "the server exited with status 1: ValueError: no such layer"
+
+
 def test_the_reason_is_one_short_line_whatever_the_output():
     message = exit_reason(-9, "".join(f"Error: {i}\x00\x07" + "x" * 5000 + "\r" for i in range(9))).message
     assert "signal 9" in message and message.isprintable() and len(message) < 1100

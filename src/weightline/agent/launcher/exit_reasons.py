@@ -20,8 +20,12 @@ _PREFIX = re.compile(
 )
 """What vLLM and PyTorch put before each line of a traceback."""
 _EXCEPTION = re.compile(r"^([\w.]*\.)?(\w*(Error|Exception))(: .*)$")
+_LEVELLED = re.compile(
+    r"""^[EF]\d{4} \d\d:|^[\d\[\]:.,TZ+/ -]*\[?(ERROR|FATAL)\b|level"?[=:]"?(?i:error|fatal)"""
+)
+"""A line that its logger marks as an error, as glog, Rust's tracing, logfmt and JSON logs do."""
 _ERROR = re.compile(r"(?i)\b(error|fatal|panic\w*|failed|out of memory|cannot|unable to)\b")
-_HARMLESS = re.compile(r"(?i)^\W*(info|debug|warn)|warning|\" \d{3} |^\s+(File \"|raise )")
+_HARMLESS = re.compile(r"(?i)^\W*(info|debug|warn)|^[IW]\d{4} |warning|\" \d{3} |^\s+(File \"|raise )")
 _POINTS_ELSEWHERE = re.compile(r"(?i)root cause|see stack trace|see above|EngineDeadError")
 
 
@@ -48,14 +52,21 @@ def _telling_lines(output: str) -> list[str]:
     """The errors that most likely ended the server, and its last line, which alone seldom names the cause."""
     whole = [line for line in _COLOUR.sub("", output).splitlines() if _bare(line)][-_NEARBY_LINES:]
     lines = [_bare(line) for line in whole]
-    errors = []
+    errors, raised = [], []
     for line, following in zip(lines, [*lines[1:], ""], strict=False):
-        if (match := _EXCEPTION.match(line)) and not _POINTS_ELSEWHERE.search(line):
+        if _POINTS_ELSEWHERE.search(line):
+            continue
+        if match := _EXCEPTION.match(line):
             # Pydantic gives its complaint on the next line, indented.
             errors.append(match[2] + match[4] + (f": {following.strip()}" if following[:1] == " " else ""))
+            raised += errors[-1:] if match[2] != "Error" else ()
+        elif _LEVELLED.search(line):
+            errors.append(line)
+    # Libraries print a bare "Error:" for much that the server gets over.
+    first = raised or [*filter(_LEVELLED.search, errors)]
     errors = errors or [line for line in lines if _ERROR.search(line) and not _HARMLESS.search(line)]
     # The first error is usually the cause of the later ones, unless the server got over it.
-    chosen = [line.strip() for line in (*_logged_errors(whole)[:1], *errors[:1], *errors[-1:])]
+    chosen = [line.strip() for line in (*_logged_errors(whole)[:1], *(first or errors)[:1], *errors[-1:])]
     last = [
         line.strip()
         for line in lines[-1:]

@@ -11,6 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from weightline.agent import trees
+from weightline.agent.launcher.processes import has_servers
 from weightline.agent.store import files
 from weightline.common.files import sync, write_secret
 from weightline.policy.agent import layout
@@ -46,7 +47,8 @@ class Directory:
             if error.errno not in (errno.EBUSY, errno.EEXIST):
                 message += "; set `dir` to a writable folder"
             raise WeightlineError(Code.BAD_CONFIG, message) from None
-        if not os.access(self.root / layout.STAGING, os.W_OK):
+        # A disk that has turned read-only still serves, and its servers need an agent.
+        if not (os.access(self.root / layout.STAGING, os.W_OK) or has_servers(self.root)):
             message = f"cannot keep weights in {path}: it is not writable; set `dir` to a writable folder"
             raise WeightlineError(Code.BAD_CONFIG, message)
 

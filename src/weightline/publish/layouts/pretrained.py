@@ -37,8 +37,18 @@ VOCABULARY = re.compile(
     r"|(?P<may_be_empty>merges\.txt|chat_template\.jinja))$"
 )
 """A tokenizer's files that are not JSON."""
-_KEY = re.compile(rb'"(architectures|world_size|peft_type|_class_name)"\s*:')
-"""One of these libraries'. Other programs' settings may have comments."""
+_COMMON_NAMES = ("config.json", "params.json", "tokenizer.json", "vocab.json", "modules.json")
+"""Other programs use these names too, and their settings may have comments."""
+_KEY = re.compile(
+    rb'"(architectures|model_type|world_size|peft_type|_class_name|added_tokens|n_layers)"\s*:'
+    rb'|"sentence_transformers\.|\A\s*\{\s*("[^"]+"\s*:\s*\d+\s*,\s*){100}'
+)
+"""It shows that a file of such a name is one of these libraries'. The last is how a vocabulary begins."""
+_OF_AN_ADAPTER = re.compile(
+    r"adapter|lora|-of-\d|^(pytorch_)?model\.|^consolidated|\.(gguf|onnx)$", re.IGNORECASE
+)
+"""In the name of its own weights, or of a model that it was merged into."""
+_HEAD = re.compile(r"(^|[._])(head|score|classifier|pooler|qa_outputs)[._]")
 _NO_CONTENT = re.compile(rb"[\s\0]*\Z")
 _ERROR_IN_JSON = re.compile(rb'\s*\{\s*("errors?"\s*:\s*["\[{]|"(message|detail)"\s*:\s*"[^"]*"\s*\}\s*\Z)')
 _ONE_LINE = re.compile(rb"\s*[A-Za-z\d][^{}\n\0]{0,300}\s*\Z")
@@ -69,8 +79,10 @@ def read_damaged_settings(listing: Listing) -> Iterator[Verdict]:
             # This builds nothing, which counts for a tokenizer of 30 MB.
             msgspec.json.decode(text, type=msgspec.Raw)
         except (msgspec.DecodeError, RecursionError) as error:
-            is_cut = text.lstrip().startswith((b"{", b"[")) and "truncated" in str(error)
-            is_invalid = _KEY.search(text) and listing.parse(path, dict[str, Any]) is None
+            is_like_json = text.lstrip().startswith((b"{", b"["))
+            is_cut = is_like_json and "truncated" in str(error)
+            is_theirs = _KEY.search(text) or (is_like_json and posixpath.basename(path) not in _COMMON_NAMES)
+            is_invalid = is_theirs and listing.parse(path, object) is None
             is_lost = _NO_CONTENT.match(text) or _is_an_error(text)
             if not (is_invalid or (has_weights and is_cut) or (has_model and is_lost)):
                 continue
@@ -115,9 +127,14 @@ def read_models(listing: Listing) -> Iterator[Verdict]:
 
 def read_adapters(listing: Listing) -> Iterator[Verdict]:
     for path, adapter in listing.documents("adapter_config.json", _Adapter):
-        if adapter and (own := _weights_beside(listing, path)):
+        if not adapter:
+            continue
+        own, weights = _weights_beside(listing, path), beside(path, "adapter_model.safetensors")
+        if adapter.peft_type == "LORA" and weights in own and _is_only_a_head(listing, weights):
+            yield Verdict(_PEFT, path, findings=(Finding(weights, "holds a head, but no low-rank weights"),))
+        elif any(_OF_AN_ADAPTER.search(posixpath.basename(file)) or _has_lora(listing, file) for file in own):
             yield _of_weights(_PEFT, listing, path, own)
-        elif adapter and listing.selection.would_take(weights := beside(path, "adapter_model.safetensors")):
+        elif listing.selection.would_take(weights):
             yield Verdict(_PEFT, path, findings=(listing.lack(path, "needs its weights,", weights),))
     for path in listing.headers:
         if (
@@ -133,9 +150,22 @@ def _of_weights(layout: str, listing: Listing, path: str, weights: list[str]) ->
     return Verdict(layout, path, (path, *weights), tuple(Finding(file, NO_VALUES) for file in hollow))
 
 
+def _tensors(listing: Listing, path: str) -> frozenset[str]:
+    return (listing.headers[path].tensors if path in listing.headers else None) or frozenset()
+
+
 def _is_lora(listing: Listing, path: str) -> bool:
-    tensors = listing.headers[path].tensors if path in listing.headers else None
-    return bool(tensors and all("lora" in name or "alpha" in name for name in tensors))
+    tensors = _tensors(listing, path)
+    return bool(tensors) and all("lora" in name or "alpha" in name for name in tensors)
+
+
+def _has_lora(listing: Listing, path: str) -> bool:
+    return any("lora" in name for name in _tensors(listing, path))
+
+
+def _is_only_a_head(listing: Listing, path: str) -> bool:
+    tensors = _tensors(listing, path)
+    return bool(tensors) and all(_HEAD.search(name) and "lora" not in name for name in tensors)
 
 
 def _weights_beside(listing: Listing, path: str) -> list[str]:
