@@ -67,7 +67,10 @@ class Referee(CommitChecker):
             if server.stopping and name not in self._told_to_stop and name not in self._distrusted:
                 start = self.state.starts.get(name)
                 owned = start is not None and not start.deployment and start.state is State.RUNNING
-                assert server.has_wrong_bytes and not owned, f"{name} was stopped with no record"
+                is_kept = server.start.spec.keep_if_damaged or server.start.serves_an_outside_server(None)
+                assert server.has_wrong_bytes and not (owned and is_kept), (
+                    f"{name} was stopped with no record"
+                )
                 self._distrusted.add(name)
             assert name not in self.ended or self.ended[name].state is State.LOST, (
                 f"{name} runs after its end"
