@@ -6,7 +6,6 @@ from functools import partial
 from random import Random
 from urllib.request import urlopen
 
-import pytest
 import tomli_w
 
 from tests.support.agent.launcher import marked

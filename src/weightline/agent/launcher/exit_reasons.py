@@ -52,7 +52,8 @@ def _telling_lines(output: str) -> list[str]:
     """The errors that most likely ended the server, and its last line, which alone seldom names the cause."""
     whole = [line for line in _COLOUR.sub("", output).splitlines() if _bare(line)][-_NEARBY_LINES:]
     lines = [_bare(line) for line in whole]
-    errors, raised = [], []
+    errors: list[str] = []
+    raised: list[str] = []
     for line, following in zip(lines, [*lines[1:], ""], strict=False):
         if _POINTS_ELSEWHERE.search(line):
             continue

@@ -20,8 +20,8 @@ from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.protocol.messages import ReadLogs
 from weightline.records import views
 from weightline.records.commands import CreateStarts
-from weightline.records.names import shown
 from weightline.records.levels import MIRRORS_LEVEL, require_format
+from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, Start, State, member_id
 from weightline.records.teams import own_key
