@@ -16,6 +16,7 @@ from weightline.agent import kept, kernel, metrics, proofs
 from weightline.agent.deadline_files import DeadlineFiles
 from weightline.agent.host import default_memory_bytes, hardware_facts, hardware_id, host_id
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
+from weightline.agent.launcher.processes import has_servers
 from weightline.agent.launcher.runtimes import RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
 from weightline.agent.passages import Passages
@@ -71,7 +72,7 @@ async def _serve(config: AgentConfig, config_file: Path | None, network: Network
     if config.default_runtime and config.default_runtime not in watcher.runtimes:
         message = f"the default runtime {config.default_runtime} is none of {', '.join(watcher.runtimes)}"
         raise WeightlineError(Code.BAD_CONFIG, message)
-    home = directory.Directory(config.dir)
+    home = directory.Directory(config.dir, has_servers)
     gc.freeze()
     # Orders with thousands of starts would set off a collection every few hundred objects.
     gc.set_threshold(20_000)

@@ -7,11 +7,11 @@ import os
 import re
 import shutil
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 from weightline.agent import trees
-from weightline.agent.launcher.processes import has_servers
 from weightline.agent.store import files
 from weightline.common.files import sync, write_secret
 from weightline.policy.agent import layout
@@ -36,7 +36,7 @@ _LOCK_WAIT_S = 1.0
 class Directory:
     """An agent's directory, locked against other agents until this process ends."""
 
-    def __init__(self, path: str) -> None:
+    def __init__(self, path: str, is_in_use: Callable[[Path], bool] = lambda _: False) -> None:
         self.root = Path(path).resolve()
         self._locked: tuple[int, int] | None = None
         self._descriptor = -1
@@ -48,7 +48,7 @@ class Directory:
                 message += "; set `dir` to a writable folder"
             raise WeightlineError(Code.BAD_CONFIG, message) from None
         # A disk that has turned read-only still serves, and its servers need an agent.
-        if not (os.access(self.root / layout.STAGING, os.W_OK) or has_servers(self.root)):
+        if not (os.access(self.root / layout.STAGING, os.W_OK) or is_in_use(self.root)):
             message = f"cannot keep weights in {path}: it is not writable; set `dir` to a writable folder"
             raise WeightlineError(Code.BAD_CONFIG, message)
 
