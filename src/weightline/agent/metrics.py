@@ -37,13 +37,13 @@ def samples(state: AgentState, transfers: Transfers, connected: bool) -> Iterato
         "copy_work",
         "Fetches, re-reads, and the reads that custody is waiting for",
         {p: work[p] for p in (Phase.WAITING, Phase.FETCHING, Phase.VERIFYING)}
-        | {"custody": state.custodian.reads_due + state.store.room.pending},
+        | {"custody": state.custodian.reads_due + len(state.store.last_copies.spare())},
     )
     yield "custody_copies", "Copies that the fleet relies on", len(state.store.leases.custody)
     yield (
         "room_ready",
-        "Whether the largest version fits without a read",
-        state.store.room.ready_bytes is None,
+        "Whether the largest version fits without a last copy's room",
+        state.store.reserve.ready_bytes is None,
     )
     yield "fetched_bytes_total", "Received from peers and the origin", transfers.fetched_bytes
     yield "wire_bytes_total", "What the fetched bytes took on the link", state.wire_bytes

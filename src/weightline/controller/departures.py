@@ -180,7 +180,7 @@ class Departures:
         stale = self._monotonic() - COUNTS_FOR_S
         self._departures = {key: each for key, each in self._departures.items() if each.idle_since > stale}
         # What has been read counts until the other reads have ended, and for a while after.
-        departure = self._departures.setdefault(leaving, _Departure(Prover(self._examiner, reads_age=False)))
+        departure = self._departures.setdefault(leaving, _Departure(Prover(self._examiner, keeps_reads=True)))
         if departure.round is None:
             departure.round = asyncio.create_task(self._check(leaving, departure))
             departure.idle_since = math.inf

@@ -4,8 +4,8 @@ import asyncio
 import math
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import asynccontextmanager, contextmanager, nullcontext
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, field
 
 from weightline.origin.examiner import Examiner, Proved, Unfinished
@@ -14,22 +14,14 @@ from weightline.records.proofs import FRESH_S
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Damage
 
-REREAD_BYTES_PER_S = 10_000_000
-"""A read counts for a second for each so many bytes of it."""
-AHEAD = 10
-"""A read ahead of need counts for at least so many times as long as it took."""
 LONGEST_S = 600.0
-"""No read counts for longer, since rot that comes after it is not seen."""
+"""A prover that keeps its reads does so for this long, not counting the time of other large reads."""
 SMALL_BYTES = 8 * 1024 * 1024
 LOOK_AGAIN_AFTER_S = 1.0
 RESUME_WITHIN_S = 600.0
 """A read that broke off goes on from there, unless no try has got further for this long."""
 NEXT_TRY_S = 15.0
-"""Once nobody tries, it counts only as long as a whole read would, or for this long."""
-
-
-def read_counts_s(size: int, ahead_took_s: float = 0.0) -> float:
-    return min(max(size / REREAD_BYTES_PER_S, AHEAD * ahead_took_s), LONGEST_S)
+"""Once nobody tries, it counts only for this long."""
 
 
 @dataclass
@@ -58,37 +50,6 @@ class _Clock:
 
 
 @dataclass
-class _Lane:
-    """The reads of the versions that lie in the same buckets."""
-
-    reading: asyncio.Lock = field(default_factory=asyncio.Lock)
-    counts_until: dict[str, float] = field(default_factory=dict)
-    """By SHA-256."""
-    at_most_until: dict[str, float] = field(default_factory=dict)
-
-    def unread(self, files: Sequence[FileEntry]) -> set[str]:
-        now = time.monotonic()
-        return {file.sha256 for file in files if self.counts_until.get(file.sha256, -math.inf) <= now}
-
-    @asynccontextmanager
-    async def turn(self, clock: _Clock) -> AsyncIterator[None]:
-        """Reads do not age during others, so that one which ended early is still of use."""
-        async with self.reading:
-            began_at = time.monotonic()
-            try:
-                with clock.stopped():
-                    yield
-            finally:
-                took_s, earlier = time.monotonic() - began_at, self.counts_until.items()
-                self.counts_until = {
-                    sha256: min(at + took_s, self.at_most_until[sha256])
-                    for sha256, at in earlier
-                    if at > began_at
-                }
-                self.at_most_until = {sha256: self.at_most_until[sha256] for sha256 in self.counts_until}
-
-
-@dataclass
 class _Begun:
     """Its times are on the `_Clock`, or two reads that keep breaking off would each outlast the other."""
 
@@ -103,10 +64,13 @@ class Prover:
     One large read runs at a time for each bucket. It is the last `look` that tells which that is.
     """
 
-    def __init__(self, examiner: Examiner, reads_age: bool = True) -> None:
+    def __init__(self, examiner: Examiner, keeps_reads: bool = False) -> None:
+        """`keeps_reads`: it serves one check that takes several rounds, and is dropped with that."""
         self._examiner = examiner
-        self._reads_age = reads_age
-        self._lanes = defaultdict[frozenset[str | None], _Lane](_Lane)
+        self._keeps_reads = keeps_reads
+        self._read_at: dict[str, float] = {}
+        """By SHA-256, on the `_Clock`."""
+        self._lanes = defaultdict[frozenset[str | None], asyncio.Lock](asyncio.Lock)
         self._clock = _Clock()
         self._begun: dict[str, _Begun] = {}
         """By SHA-256."""
@@ -114,11 +78,6 @@ class Prover:
     def ranges_read(self, files: Sequence[FileEntry]) -> int:
         """How far the read of these has got, over all its tries. Any thread may call it."""
         return sum(len(each.ranges) for file in files if (each := self._begun.get(file.sha256)))
-
-    def counts_for_s(self, files: Sequence[FileEntry]) -> float:
-        """For how much longer these files need not be read again. Any thread may call it."""
-        lane = self._lanes.get(self._buckets_of(files)) or _Lane()
-        return max(0.0, min(lane.counts_until.get(file.sha256, 0.0) for file in files) - time.monotonic())
 
     async def look(self, files: Sequence[FileEntry]) -> list[Damage]:
         """The damage that shows without reading large files. If none, all were there within `FRESH_S`."""
@@ -139,29 +98,24 @@ class Prover:
             return []
 
     async def damage_in(self, files: Sequence[FileEntry], ahead: bool = False) -> list[Damage]:
-        """If there is none, every file has lately been read right, and is still there just now."""
-        asked_at, size = time.monotonic(), sum(file.bytes for file in files)
-        lane = self._lanes[self._buckets_of(files)]
-        if not lane.unread(files):
+        """If there is none, every file was read right, and is still there. `ahead`: no start waits for it."""
+        asked_at, is_large = time.monotonic(), sum(file.bytes for file in files) > SMALL_BYTES
+        if not self._unread(files):
             return await self.look(files)
-        async with lane.turn(self._clock) if size > SMALL_BYTES else nullcontext():
-            began_at, unread = time.monotonic(), lane.unread(files)
-            with self._trying(files):
+        async with self._lanes[self._buckets_of(files)] if is_large else nullcontext():
+            unread = self._unread(files)
+            with self._clock.stopped() if is_large else nullcontext(), self._trying(files):
                 if damage := await self._read_on(files, unread):
                     return damage
-        ended_at = time.monotonic()
-        counts_s = self._counts_s(files, (ended_at - began_at) * ahead)
-        lane.counts_until |= dict.fromkeys(unread, ended_at + counts_s)
-        lane.at_most_until |= dict.fromkeys(unread, ended_at + LONGEST_S if self._reads_age else math.inf)
-        return await self.look(files) if ended_at - asked_at > LOOK_AGAIN_AFTER_S else []
+        self._read_at |= dict.fromkeys(unread if self._keeps_reads else (), self._clock.now())
+        return await self.look(files) if time.monotonic() - asked_at > LOOK_AGAIN_AFTER_S else []
+
+    def _unread(self, files: Sequence[FileEntry]) -> set[str]:
+        since = self._clock.now() - LONGEST_S
+        return {file.sha256 for file in files if self._read_at.get(file.sha256, -math.inf) <= since}
 
     def _buckets_of(self, files: Sequence[FileEntry]) -> frozenset[str | None]:
         return frozenset(self._examiner.linked_in.get(file.sha256) for file in files)
-
-    def _counts_s(self, files: Sequence[FileEntry], ahead_took_s: float = 0.0) -> float:
-        return (
-            read_counts_s(sum(file.bytes for file in files), ahead_took_s) if self._reads_age else LONGEST_S
-        )
 
     @contextmanager
     def _trying(self, files: Sequence[FileEntry]) -> Iterator[None]:
@@ -173,7 +127,7 @@ class Prover:
         try:
             yield
         finally:
-            self._keep(files, max(NEXT_TRY_S, self._counts_s(files)))
+            self._keep(files, LONGEST_S if self._keeps_reads else NEXT_TRY_S)
 
     def _keep(self, files: Sequence[FileEntry], for_s: float) -> None:
         for each in filter(None, (self._begun.get(file.sha256) for file in files)):

@@ -15,6 +15,7 @@ from weightline.records.names import delta_name, is_delta, version_of
 from weightline.records.orders import Orders
 from weightline.records.parts import copy_names, parts_of
 from weightline.records.reports import UP, Phase, Report
+from weightline.records.sites import Site
 from weightline.records.starts import State
 from weightline.records.teams import team_of
 from weightline.records.versions import Version
@@ -115,6 +116,7 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
         tuple(thin),
         tuple(version.name for version in versions if version.origin_broken and not version.purged),
         tuple(name for name in purged if state.versions[version_of(name)].purged_by_rule),
+        len(state.sites) > 1,
     )
 
 
@@ -125,6 +127,8 @@ def leases_changed(state: CatalogState, transitions: Iterable[Transition]) -> di
         record, concerns_all = new or old, False
         if isinstance(record, Inventory):
             machines[record.name] = None
+        elif isinstance(record, Site) and not (old and new):
+            machines |= dict.fromkeys(state.machines)
         elif isinstance(record, Lease):
             machines[record.machine] = None
         elif isinstance(record, Version):
@@ -145,7 +149,7 @@ def leases_changed(state: CatalogState, transitions: Iterable[Transition]) -> di
 
 
 class LargestVersion:
-    """The room that machines keep ready."""
+    """The room that the largest version takes."""
 
     def __init__(self) -> None:
         self.bytes = 0

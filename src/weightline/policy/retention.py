@@ -82,16 +82,6 @@ def time_of_save(state: CatalogState, version: str, now: float) -> float:
     return max(now, latest_save(state, version.rpartition(":")[0]) + 0.001)
 
 
-def is_to_be_purged(state: CatalogState, version: Version) -> bool:
-    """Whether its name's rule lets it go as soon as nothing needs it."""
-    name = version.name.rpartition(":")[0]
-    if not (rule := state.retention.get(name)) or not rule.last or rule.used_within_s:
-        return False
-    known = filter(None, map(state.versions.get, state.tags.get(name, ())))
-    tags = (each for each in known if not each.taken_in_at or each.claimant.site in state.sites)
-    return sum(not each.retired and _age(each)[1] > _age(version)[0] for each in tags) >= rule.last
-
-
 def _place(version: Version) -> float:
     """The claim came first, whatever the clock of a later publish said."""
     return max(version.republished_at, version.claimant.at) or version.published_at

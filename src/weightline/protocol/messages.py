@@ -11,7 +11,7 @@ from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.mirrors import Mirror
 from weightline.records.orders import Orders
 from weightline.records.plans import Peer
-from weightline.records.proofs import Attempt, Turn
+from weightline.records.proofs import Turn
 from weightline.records.reasons import Reason
 from weightline.records.reports import Report
 from weightline.records.starts import Owner, StartSpec
@@ -191,6 +191,7 @@ class GivingUp(Data, tag="giving_up"):
 
 
 Provers = Literal["agent", "any_site", "trusted_site"]
+"""Only a controller of 0.8.0 names the second, which is taken for the first."""
 
 
 class Needed(Data, tag="needed"):
@@ -203,19 +204,15 @@ class Needed(Data, tag="needed"):
     holders: int = 0
     """How many may be asked to vouch."""
     proved_by: Provers = "agent"
-    """Whose read of the origin counts. For the last two, the agent goes on with Proving."""
-    may_rely: bool = False
-    """Other sites' custodians may vouch, since the files are just those of the version that was named."""
+    """Who asks the origin. A guest's agent goes on with Proving."""
 
 
 class Proving(Data, tag="proving"):
-    """Answered by ProvingTurn."""
+    """A guest's question about the origin, for a trusted site. Answered by ProvingTurn."""
 
     id: int
     version: str
-    attempt: Attempt = Attempt("")
-    by: Literal["origin", "custody", "reading"] = "origin"
-    """The last has another site's custodian read its copy. Only 0.7.0 asks for the second, and in vain."""
+    only_look: bool = False
 
 
 class ProvingTurn(Data, tag="proving_turn"):

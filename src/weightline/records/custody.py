@@ -37,7 +37,7 @@ class Custody(Data, tag="custody"):
     covered: bool = False
     """A sound custodian answers and stays, so no other copy needs a read before it goes."""
     proving: tuple[str, ...] = ()
-    """Machines that want to give up their copies and that no holder can relieve. The origin is to be read."""
+    """Machines that need to give up their copies and that no holder can relieve."""
     sole: bool = False
     """There is one custodian, and no other holder could take over from it."""
     thin: bool = False
@@ -67,23 +67,24 @@ class CustodyOrders(Data):
     """Those of `last` that no other holder could take over."""
     reads: dict[str, Read] = {}
     evictable: tuple[str, ...] = ()
-    """These may go at once, while the orders are recent. Any other needs a read of the origin."""
+    """These may go at once, while the orders are recent. Any other needs the origin's word."""
     guarded: tuple[str, ...] = ()
-    """Others have custody, but their word does not count just now. Ask the leader before the origin."""
+    """Others have custody, but their word does not count by itself just now."""
     prove: tuple[str, ...] = ()
-    """For these the origin is to be read, if the machine wants to give them up."""
+    """No other holder can relieve it of these, so it needs the origin's proof."""
     retired: tuple[str, ...] = ()
     """No start can ask for these again, so they need not go last."""
     purged: tuple[str, ...] = ()
     """These are to go as soon as they may."""
     room_bytes: int = 0
-    """The size of the largest version that a start could ask for."""
+    """The size of the largest version that this site knows."""
     thin: tuple[str, ...] = ()
     """Those of `guarded` that may go after a look at the origin, while the orders are recent."""
     broken: tuple[str, ...] = ()
     """The origin is known to have lost or damaged these, which a look might not show."""
     by_rule: tuple[str, ...] = ()
     """Those of `purged` that a rule has let go, and no operator."""
+    has_other_sites: bool = False
 
 
 class CustodyReport(Data):
@@ -98,14 +99,18 @@ class CustodyReport(Data):
     read_bytes: int = 0
     """It grows during an urgent read."""
     spare: tuple[str, ...] = ()
-    """The copies that will go next, and of which it therefore wants no custody."""
+    """The copies that it is giving up, and of which it therefore wants no custody."""
     pressing: tuple[str, ...] = ()
-    """Those that it needs to give up now."""
+    """Those of them that the origin has not confirmed in time, so that another holder should."""
     proved: tuple[str, ...] = ()
-    """Those of `spare` and `pressing` whose files it has lately read right at the origin."""
+    """Those of them whose files the origin has shown to be right."""
     ready_bytes: int | None = None
-    """The room that it can have without a read, if that is less than `CustodyOrders.room_bytes`."""
-    plain_bytes: int | None = None
-    """The same without any last copy, whose eviction still takes a look at the origin."""
+    """The room that it can have with no last copy, if that is less than `CustodyOrders.room_bytes`."""
     shared_bytes: int | None = None
     """The room that it can have without the origin, if need be after reads by other holders."""
+    reserve_bytes: int = 0
+    """The room that it keeps for the next fetch."""
+
+    def can_begin(self, size: int) -> bool:
+        """Whether a fetch of that size would begin at once: it has all its room, or most of the reserve."""
+        return self.ready_bytes is None or self.ready_bytes >= min(size, self.reserve_bytes / 2 or size)

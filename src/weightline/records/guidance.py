@@ -21,6 +21,8 @@ class Wants(Data):
     """The copies that have leases of `Purpose.KEEP`, for agents whose orders cannot name those yet."""
     warmed: tuple[str, ...] = ()
     """The copies that `warm` has asked for, which go last."""
+    guessed: tuple[str, ...] = ()
+    """Those of `fetch` that only a forecast asks for. They leave the reserve alone."""
 
 
 class Rebuild(Data):

@@ -12,7 +12,7 @@ from weightline.records.manifests import Manifest
 from weightline.transfer.files import ArrivingFile
 from weightline.transfer.native import Room
 from weightline.transfer.served import ServedFiles
-from weightline.transfer.stripes import Stripes
+from weightline.transfer.stripes import Allowance, Stripes
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
 from weightline.transfer.write_back import WriteBack
 
@@ -33,6 +33,7 @@ class ArrivingCopy:
         served: ServedFiles,
         write_back: WriteBack,
         explain: Callable[[int], Keepalive],
+        allowance: Allowance | None = None,
     ) -> None:
         """`explain` says what a stripe is waiting for."""
 
@@ -54,11 +55,12 @@ class ArrivingCopy:
         """The bytes of each file that were right already."""
         self._manifest = manifest
         self._served = served
+        self._allowance = allowance
         self._write_back = write_back
 
     def cut(self, count: int) -> None:
         """Divides what is still lacking into that many stripes. Nothing may be storing pieces meanwhile."""
-        self.stripes = Stripes(self._manifest, self.files, count)
+        self.stripes = Stripes(self._manifest, self.files, count, self._allowance)
 
     @property
     def complete(self) -> bool:

@@ -26,6 +26,7 @@ from weightline.transfer.rebuild import Rebuild
 from weightline.transfer.routing import ORIGIN
 from weightline.transfer.stripe_events import Observed
 from weightline.transfer.stripe_fetcher import StripeFetcher
+from weightline.transfer.stripes import Allowance
 from weightline.transfer.wire import Keepalive
 from weightline.transfer.write_back import WriteBack
 
@@ -60,6 +61,7 @@ class Fetch:
         manifest: Manifest,
         targets: Mapping[str, Path],
         rebuild: Rebuild | None = None,
+        allowance: Allowance | None = None,
     ) -> None:
         self.needs_source = False
         """Whether anything was left for a peer or the origin to send."""
@@ -73,7 +75,9 @@ class Fetch:
         self._rank = 0
         self._plan = FetchPlan((Route(origin_after_s=random.uniform(*PLAN_WAIT_S)),))
         self._write_back = WriteBack(context.write_back_threads)
-        self._copy = ArrivingCopy(manifest, targets, context.served, self._write_back, self._explain)
+        self._copy = ArrivingCopy(
+            manifest, targets, context.served, self._write_back, self._explain, allowance
+        )
         self._wanted_bytes = sum(file.entry.bytes for file in self._copy.files.values())
         self._fetchers: list[StripeFetcher] = []
         self._observed = 0.0, Observed()

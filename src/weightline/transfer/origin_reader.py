@@ -97,7 +97,6 @@ class OriginReader:
         self._inbound = inbound
         self._prover = Prover(examiner)
         self.ranges_proved = self._prover.ranges_read
-        self.proof_counts_s = self._prover.counts_for_s
         self.proof_bytes = 0
         """What has been read only to prove that the origin has it."""
         self.link_bytes_per_s = link_bytes_per_s or math.inf

@@ -19,6 +19,7 @@ from weightline.transfer.descriptors import SPARE
 from weightline.transfer.fetch import Fetch
 from weightline.transfer.files import Handle, StoredFile
 from weightline.transfer.rebuild import Rebuild
+from weightline.transfer.stripes import Allowance
 from weightline.transfer.upload import Uploads
 
 __all__ = ["Fetch", "Transfers"]
@@ -100,6 +101,7 @@ class Transfers:
         urgent: bool,
         handles: Mapping[str, Handle] | None = None,
         recipe: Recipe | None = None,
+        allowance: Allowance | None = None,
     ) -> Fetch:
         """Fills `targets`, by digest. Chunks that they hold already are kept if they are right.
 
@@ -107,7 +109,7 @@ class Transfers:
         that a `recipe` reads must be on offer.
         """
         rebuild = Rebuild(self.context, recipe, self._suspect) if recipe and recipe.hops else None
-        fetch = Fetch(self.context, self._fetches, manifest, targets, rebuild)
+        fetch = Fetch(self.context, self._fetches, manifest, targets, rebuild, allowance)
         fetch.update(plan, urgent)
         fetch.start(handles or {})
         return fetch

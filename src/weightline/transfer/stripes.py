@@ -1,5 +1,6 @@
 """Which chunks of a version make up each stripe, and which of them this machine still has to ask for."""
 
+import math
 import threading
 from bisect import bisect_right
 from collections.abc import Mapping
@@ -48,6 +49,29 @@ class Piece(NamedTuple):
     size: int
 
 
+class Allowance:
+    """How much a fetch may write while the rest of its room is being made. All its stripes share it."""
+
+    def __init__(self, left_bytes: float = math.inf) -> None:
+        self.left_bytes = left_bytes
+        self._granted: set[tuple[ArrivingFile, int]] = set()
+        """A piece that is given back may have been written in part, so it keeps its room."""
+        self._lock = threading.Lock()
+
+    def grants(self, piece: Piece) -> bool:
+        with self._lock:
+            if self.left_bytes < math.inf and (piece.file, piece.chunk) not in self._granted:
+                if piece.size > self.left_bytes:
+                    return False
+                self.left_bytes -= piece.size
+                self._granted.add((piece.file, piece.chunk))
+            return True
+
+    def lift(self) -> None:
+        with self._lock:
+            self.left_bytes = math.inf
+
+
 class _Stripe:
     def __init__(self, number: int, bounds: Mapping[ArrivingFile, list[int]], lanes: int) -> None:
         self.number = number
@@ -69,8 +93,15 @@ class _Stripe:
 class Stripes:
     """Hands each lacking chunk to one fetcher at a time, in the order in which every machine takes them."""
 
-    def __init__(self, manifest: Manifest, files: Mapping[str, ArrivingFile], count: int) -> None:
+    def __init__(
+        self,
+        manifest: Manifest,
+        files: Mapping[str, ArrivingFile],
+        count: int,
+        allowance: Allowance | None = None,
+    ) -> None:
         self.count = count
+        self._allowance = allowance or Allowance()
         self._bounds = {
             files[digest]: edges for digest, edges in cut(manifest, count).items() if digest in files
         }
@@ -100,6 +131,8 @@ class Stripes:
         with self._lock:
             while stripe.front < len(stripe.claimed):
                 piece = stripe.unclaimed(stripe.front)
+                if piece and not self._allowance.grants(piece):
+                    return None
                 stripe.front += 1
                 if piece:
                     stripe.claimed[piece.order] = True
@@ -122,7 +155,7 @@ class Stripes:
                 piece = stripe.unclaimed(order)
                 if piece and piece.chunk % lanes == lane:
                     near = (order - stripe.front) * piece.file.entry.chunk_bytes <= margin_bytes
-                    if near or piece.file.chunk_list is None:
+                    if near or piece.file.chunk_list is None or not self._allowance.grants(piece):
                         return None
                     stripe.claimed[order] = True
                     return piece

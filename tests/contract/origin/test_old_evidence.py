@@ -50,17 +50,15 @@ async def test_an_origin_that_is_too_slow_even_for_that_confirms_nothing(far):
         await far.prover.look(far.files)
 
 
-async def test_no_read_counts_for_over_ten_minutes(origin, far, monkeypatch):
-    monkeypatch.setattr(proof, "REREAD_BYTES_PER_S", 400)  # As if it had 140 GB.
-    assert await far.prover.damage_in(far.files, ahead=True) == []
+async def test_a_drains_read_counts_for_ten_minutes_at_most(origin, far):
+    prover = proof.Prover(far.examiner, keeps_reads=True)
+    assert await prover.damage_in(far.files) == []
     rot(origin.holding(FILES["w1"]))
     far.now += 600
-    assert [each.path for each in await far.prover.damage_in(far.files)] == ["w1"]
+    assert [each.path for each in await prover.damage_in(far.files)] == ["w1"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only another whole read would show it")
-async def test_rot_that_follows_a_read_is_found_by_the_next_question(origin, far, monkeypatch):
-    monkeypatch.setattr(proof, "REREAD_BYTES_PER_S", 400)
+async def test_rot_that_follows_a_read_is_found_by_the_next_question(origin, far):
     await far.prover.damage_in(far.files, ahead=True)
     rot(origin.holding(FILES["w1"]))
     assert await far.prover.damage_in(far.files)

@@ -177,6 +177,9 @@ class FakeAgent:
         self.fetches: dict[int, Iterator[None]] = {}
         self.downloading: dict[int, FileEntry] = {}
         """By job: the file that its next step takes from a peer or the origin."""
+        self.head_starts: dict[int, int] = {}
+        """By job: what a fetch may write before its victims go. It stands still, and that room is checked."""
+        self.had_head_start: list[str] = []
         self.flushes: dict[int, Iterator[None]] = {}
         self.inspections: dict[int, Iterator[None]] = {}
         self._targets: dict[int, set[File]] = {}
@@ -306,6 +309,9 @@ class FakeAgent:
                     self._scans.append(action.job)
                 case _ if isinstance(action, actions.StoreAction):
                     self._queue.append(self._perform(action))
+        if self.head_starts and self.state.settings.disk_cap_bytes >= self.cap_bytes:
+            taken = self.disk.used_bytes() + sum(self.head_starts.values())
+            assert taken <= self.cap_bytes, "a head start could pass the cap"
         for message in self.state.messages(self.clock()):
             if isinstance(message, Report):
                 self._assert_shielded(message)
@@ -348,7 +354,7 @@ class FakeAgent:
         return [self._turn_queue, *flushes] if self._queue else flushes
 
     def fetch_chores(self) -> list[Chore]:
-        return [partial(self._turn, self.fetches, job) for job in self.fetches]
+        return [partial(self._turn, self.fetches, job) for job in self.fetches if job not in self.head_starts]
 
     def read_chores(self) -> list[Chore]:
         return [partial(self._turn, self.inspections, job) for job in self.inspections]
@@ -621,7 +627,7 @@ class FakeAgent:
             case actions.Expect():
                 self.expected = action.digests
             case actions.EndJob():
-                for jobs in (self.fetches, self.flushes, self._targets, self.downloading):
+                for jobs in (self.fetches, self.flushes, self._targets, self.downloading, self.head_starts):
                     jobs.pop(action.job, None)
             case actions.Unmap():
                 self._unmapped.update(action.numbers)
@@ -644,6 +650,12 @@ class FakeAgent:
                 self._intruded -= targets
                 self._squeezed -= targets
                 self.fetches[action.job] = self._fetch(action)
+                if action.short_bytes:
+                    unwritten = sum(f.bytes for f in action.files) - sum(len(f.content) for f in targets)
+                    self.head_starts[action.job] = max(0, unwritten - action.short_bytes)
+                    self.had_head_start.append(action.manifest.version)
+            case actions.GiveRoom():
+                del self.head_starts[action.job]
             case actions.BeginFlush():
                 self.flushes[action.job] = self._flush(action)
             case actions.DiskJob():

@@ -76,7 +76,6 @@ class Cluster:
         self.origin_is_away = self.catalog_is_away = False
         self.origin_reads: list[tuple[str, str]] = []
         self.origin_looks: list[tuple[str, str]] = []
-        self.proof_counts_s = 0.0
         self.state, self.ended = CatalogState(), dict[str, Start]()
         self.reports: dict[str, Report] = {}
         self.on_change: Callable[[list[Transition]], None] = lambda _: None
@@ -236,14 +235,11 @@ class Cluster:
         live = [each.manifest for each in self.state.versions.values() if not each.purged]
         needed = [file for file in self.models[version].files if any(file in each.files for each in live)]
         lost = tuple(file.sha256 for file in needed if file.digest in self.lost)
-        answer = events.LookedElsewhere(
-            version, lost, saved=self.models[version], counts_s=self.proof_counts_s
-        )
+        answer = events.LookedElsewhere(version, lost, saved=self.models[version])
         if needed and self.origin_is_away:
             answer = events.LookedElsewhere(version, problem="it does not answer")
         elif needed and version in node.agent.only_looked_for:
             self.origin_looks.append((name, version))
-            answer = replace(answer, counts_s=0.0)
         elif needed:
             self.origin_reads.append((name, version))
         node.agent.tell(answer)

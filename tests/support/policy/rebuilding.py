@@ -130,9 +130,10 @@ class Releases(Cluster):
             agent.fetch_error = Reason(Code.ORIGIN_CHANGED, f"'{file.path}' is gone") if is_gone else None
             chore()
 
+        going = [job for job in agent.fetches if job not in agent.head_starts]
         return [
             partial(turn, job, chore)
-            for job, chore in zip(agent.fetches, FakeAgent.fetch_chores(agent), strict=True)
+            for job, chore in zip(going, FakeAgent.fetch_chores(agent), strict=True)
             if job in copies and (job not in agent.downloading or self._is_fed(agent, copies[job]))
         ]
 

@@ -25,6 +25,7 @@ from weightline.records.custody import CUSTODIANS, Custody
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Duty, Inventory
 from weightline.records.manifests import FileEntry
+from weightline.records.names import version_of
 from weightline.records.parts import copy_names
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import State
@@ -47,9 +48,12 @@ class World(Cluster):
     def __init__(self, seed: int, in_parts: bool = False) -> None:
         self.rng, self.counts = Random(seed), Counter[str]()
         super().__init__(
-            self.rng.randint(2, 6), *MODELS, racks=self.rng.randint(1, 4), parts=PARTS if in_parts else {}
+            self.rng.randint(2, 6),
+            *MODELS,
+            racks=self.rng.randint(1, 4),
+            cap_bytes=Random(f"cap {seed}").choice([1000, 780]) * MB,
+            parts=PARTS if in_parts else {},
         )
-        self.proof_counts_s = self.rng.choice([0.0, 100.0])
         self.guarded: set[str] = set()
         """Files that the origin has lacked ever since a machine had them whole, and that no fault has hit."""
         self.settled_at: dict[str, float] = {}
@@ -220,6 +224,20 @@ class World(Cluster):
         def cut() -> None:
             node.cut_at = min(node.cut_at, self.now) if rng.random() < 0.15 else inf
 
+        def crash() -> None:
+            store = node.agent.state.store
+            self.counts["crashes in a head start"] += bool(node.agent.head_starts)
+            self.counts["crashes in mid-eviction"] += bool(
+                store._stages.removals or store.last_copies.spare()
+            )
+            self.restart(name)
+
+        def pin_a_victim() -> None:
+            victims = {*map(version_of, node.agent.state.store.last_copies.spare())}
+            if version := min(victims & self.state.versions.keys(), default=None):
+                self.counts["victims pinned"] += 1
+                self.start(version, name)
+
         def restore() -> None:
             self.counts["restores"] += 1
             self.restore(self.backup)
@@ -250,7 +268,8 @@ class World(Cluster):
                 (self.burst, 2),
                 (partial(self.submit, commands.SetDuty((name,), duty)), 1),
                 (partial(self.submit, keep), 0.3),
-                (partial(self.restart, name), 0.5),
+                (crash, 0.5),
+                (pin_a_victim, 1),
                 (self.fail_over, 0.3),
                 (self.audit, 0.5),
                 (lambda: setattr(self, "backup", dict(self.state.custody)), 0.2),
@@ -260,6 +279,8 @@ class World(Cluster):
         rng.choices(*zip(*moves, strict=True))[0]()
         self.check()
         self.check_marks()
+        self.counts["steps in a head start"] += bool(node.agent.head_starts)
+        self.counts["steps in a refill"] += any(node.agent.state.store.reserve._going)
         if self.forgetting and self.forgetting.done():
             self.forgetting = self.forgetting.result()
         if not self.forgetting and rng.random() < 0.003:
@@ -353,12 +374,27 @@ class World(Cluster):
         for name, version in self.records.items():
             holders, record = self.holders(name), self.state.custody.get(name)
             assert not (version.purged and holders), f"{name} is purged, and still on {holders}"
-            willing = [each for each in holders if name not in self.reports[each].custody.spare]
             sound = [each for each in record.custodians if each.sound] if record else []
-            assert min(len(willing), CUSTODIANS) <= len(sound) <= CUSTODIANS, f"{name} on {holders}: {record}"
+            assert min(len(holders), CUSTODIANS) <= len(sound) <= CUSTODIANS, f"{name} on {holders}: {record}"
             assert not sound or record.covered
-        assert not any(report.custody.pressing for report in self.reports.values())
+        assert not any(report.custody.spare for report in self.reports.values())
         self.check_room()
+        self.check_reserve()
+
+    def check_reserve(self) -> None:
+        """Idle machines come to have their reserves, and then ask the origin nothing."""
+        self.run(40)
+        for name, node in self.nodes.items():
+            store = node.agent.state.store
+            free_bytes = store.usage.capacity_bytes - store.usage.used_bytes
+            has_only_large = all(
+                2 * self.models[each].bytes > store.usage.capacity_bytes for each in node.held
+            )
+            is_met = free_bytes >= store.reserve.bytes > 0 or store.reserve.ready_bytes is None
+            assert is_met or has_only_large, f"{name} has no reserve"
+        asked = len(self.origin_reads) + len(self.origin_looks)
+        self.run(40)
+        assert len(self.origin_reads) + len(self.origin_looks) == asked, "an idle site asks the origin"
 
     def check_room(self) -> None:
         """No past fault keeps a machine from making room, even if all need it at once."""

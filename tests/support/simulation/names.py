@@ -23,24 +23,20 @@ from tests.support.simulation.world import play
 from weightline.catalog.archive import with_files
 from weightline.common.chunks import hash_chunks
 from weightline.controller.api import versions as calls
-from weightline.controller.api.context import Api
 from weightline.controller.api.version_lists import NAMES, VIEWS, NamesWanted, ViewsWanted
 from weightline.origin import layout
 from weightline.origin.register import shelf_of
 from weightline.policy.scheduler.rulings import CONSENT_S
 from weightline.policy.sites.rulings import SHELVES
-from weightline.protocol.messages import Proving, ProvingTurn
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
 from weightline.records.pods import PodRequest
-from weightline.records.proofs import Attempt
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Ruling
 from weightline.records.starts import Owner, StartSpec, State
 from weightline.records.views import FileView, VersionBody, VersionView
 from weightline.sites.consent import MOVE, Motion
 from weightline.sites.names import FIND, Search
-from weightline.sites.proofs import TAKE_TURN, TurnWanted
 from weightline.sites.registrar import LOOK_S
 from weightline.sites.rulings import COMPARE, Checksums
 
@@ -114,7 +110,7 @@ class SharedNames:
 
     async def _keep_calling(self) -> None:
         steps = [self.publish, self.start] * 5 + [self.scale, self.retire, self.purge, self.clear] * 2
-        steps += [self.warm, self.show, self.lie, self.contend, self.contend, self.delete, self.give_up]
+        steps += [self.warm, self.show, self.lie, self.contend, self.contend, self.delete]
         while self.now() < self.until:
             step, site = self.rng.choice(steps), self.rng.choice(list(self.fleet.sites.values()))
             await self._try(step(site, self.rng.choice(self.names)), step.__name__)
@@ -231,26 +227,6 @@ class SharedNames:
                 self.stories[name].may_be.subtract(asked)
             raise
 
-    async def give_up(self, _: SimulatedSite, name: str) -> None:
-        """Every site asks at once whether it may rely on others' custodians. One holder must hear no."""
-
-        async def ask(api: Api) -> bool:
-            answers: list[ProvingTurn] = []
-            await api.core._sessions.on_proving("m0", Proving(0, name, by="reading"), answers.append)
-            return answers[0].turn.counts_s is not None
-
-        def trusted_holders() -> set[str]:
-            return {each for each in sites if each != GUEST and sites[each].state.holders.get(name)}
-
-        sites = dict(self.fleet.sites)
-        name = max(self.names, key=lambda each: sum(bool(s.state.holders.get(each)) for s in sites.values()))
-        holders = trusted_holders()
-        answers = await asyncio.gather(*(site.call(ask) for site in sites.values()), return_exceptions=True)
-        if relieved := {site for site, answer in zip(sites, answers, strict=True) if answer is True}:
-            kept = (holders | trusted_holders()) - relieved
-            assert kept or len(sites) < len(self.fleet.sites), f"every site gives up its copy: {name}"
-            self.counts["relied on another site"] += 1
-
     async def _steer_a_pod(self) -> None:
         site = self.fleet.sites[self.rng.choice(self._trusted())]
         saved = {name for name, story in self.stories.items() if story.saved_at < math.inf}
@@ -260,7 +236,7 @@ class SharedNames:
             await self._until(lambda: name not in site.state.versions and "a Pod imports nothing", steer)
 
     async def lie(self, site: SimulatedSite, name: str) -> None:
-        """The guest passes rulings, vouches for the origin, and asks for what it may not know."""
+        """The guest passes rulings, and asks for what it may not know."""
 
         async def ask(call: Any, message: object) -> Any:
             return await self.fleet.sites[GUEST].call(
@@ -270,13 +246,9 @@ class SharedNames:
         if site.name == GUEST:
             return
         ruling = commands.HearRulings((Ruling(name, True, True, True),))
-        for call, message in (
-            (MOVE, Motion(ruling)),
-            (TAKE_TURN, TurnWanted("m", Attempt("x", counts_s=1e9))),
-        ):
-            with suppress(WeightlineError):
-                await ask(call, message)
-                raise AssertionError(f"a guest is believed: {call.name}")
+        with suppress(WeightlineError):
+            await ask(MOVE, Motion(ruling))
+            raise AssertionError("a guest is believed")
         learnt = [name] * bool((await ask(FIND, Search(name, beyond=True))).claim)
         learnt += await ask(NAMES, NamesWanted("", 100, frozenset()))
         learnt += [view.version for view in (await ask(VIEWS, ViewsWanted(self.names, True))).items]

@@ -19,7 +19,7 @@ MODEL = manifest_of("m:1", w=140 * 10**9)
 async def agent(monkeypatch):
     monkeypatch.setattr(confirming, "REPORT_EVERY_S", 0.01)
     origin = SimpleNamespace(lost_among=AsyncMock(return_value=()), claimed=AsyncMock(return_value=MODEL))
-    origin.proof_bytes, origin.ranges_proved, origin.proof_counts_s = 0, lambda _: 0, lambda _: 0.0
+    origin.proof_bytes, origin.ranges_proved = 0, lambda _: 0
     events, tasks = asyncio.Queue(), []
 
     def send(asked) -> bool:
@@ -74,6 +74,26 @@ async def test_a_disk_that_cannot_wait_gives_up_a_purged_copy_unless_another_ver
     agent.origin.lost_among.return_value, agent.origin.has_purged = ("w",), AsyncMock(return_value=True)
     answer = await agent.first(is_answer, alone=True)
     assert (answer.lost, bool(answer.problem)) == ((), is_shared)
+
+
+async def test_where_a_read_has_found_rot_no_look_counts_until_a_read_has_found_it_gone(agent):
+    is_rotten, reads, heard = True, [], []
+
+    async def lost_among(_, read, ahead):
+        reads.append(read)
+        return ("w",) * (read and is_rotten)
+
+    async def is_lost(only_look: bool) -> bool:
+        async with asyncio.TaskGroup() as tasks:
+            agent.confirmations.begin(ConfirmElsewhere("m:1", MODEL, only_look=only_look), tasks)
+        return bool(heard[-1].lost)
+
+    await agent.first(is_answer)
+    agent.origin.lost_among, agent.confirmations._emit = lost_among, heard.append
+    assert [await is_lost(only_look) for only_look in (True, False, True)] == [False, True, True]
+    is_rotten = False
+    assert not await is_lost(True) and reads[-1]
+    assert not await is_lost(True) and not reads[-1]
 
 
 async def test_a_long_first_look_at_an_origin_that_answers_is_progress(agent):

@@ -9,7 +9,6 @@ from tests.support.agent.fake_agent import manifest_of
 from tests.support.policy.custody import MB, Cluster
 from weightline.policy.agent import actions, events
 from weightline.policy.agent.custodian import DOUBT_S
-from weightline.policy.agent.last_copies import LAST_COPIES_WAIT_S
 from weightline.records import commands
 from weightline.records.deadlines import Deadline
 from weightline.records.machines import Duty, Inventory
@@ -76,14 +75,24 @@ def test_any_other_copy_goes_at_once_even_with_the_origin_away():
     assert (readers(cluster), cluster.origin_reads) == ([], [])
 
 
-@pytest.mark.parametrize("count", [2, 3, 4])
-def test_a_custodian_is_let_go_after_one_other_holder_has_read_its_copy(count):
+@pytest.mark.parametrize("count", [2, 3])
+@pytest.mark.parametrize("is_away", [False, True])
+def test_beside_another_custodian_a_look_at_the_origin_is_enough_or_else_that_ones_read(count, is_away):
     cluster = holding(count)
     cluster.run(70)
-    leaver = cluster.custodians("old:1")[0]
+    cluster.origin_is_away, leaver = is_away, cluster.custodians("old:1")[0]
     assert runs(cluster, "huge:1", leaver)
-    assert len(readers(cluster)) == 1 and leaver not in readers(cluster) and not cluster.origin_reads
+    assert len(readers(cluster)) == is_away and leaver not in readers(cluster) and not cluster.origin_reads
+    assert cluster.origin_looks == [(leaver, "old:1")] * (not is_away)
     assert cluster.custodians("old:1") == cluster.holders("old:1")
+
+
+def test_a_holder_that_takes_over_custody_reads_its_copy():
+    cluster = holding(4)
+    cluster.run(70)
+    heir = bystander(cluster)
+    assert runs(cluster, "huge:1", cluster.custodians("old:1")[0])
+    assert readers(cluster) == [heir] and cluster.custodians("old:1") == cluster.holders("old:1")
 
 
 @pytest.mark.parametrize(("size", "at_once"), [(MB, 5), (150 * MB, 1)])
@@ -94,46 +103,32 @@ def test_small_copies_that_a_start_waits_for_are_read_side_by_side(size, at_once
         cluster.cache(model.version, "m0", "m1")
     cluster.nodes["m1"].is_hung = True
     cluster.nodes["m1"].agent.inspections.clear()
+    cluster.origin_is_away = True
     start = cluster.start("whole:1", "m0")
     cluster.run(0.5)
     assert len(cluster.nodes["m1"].agent.inspections) == at_once
-    cluster.nodes["m1"].is_hung, cluster.origin_is_away = False, True
+    cluster.nodes["m1"].is_hung = False
     cluster.run(1)
     assert cluster.latest(start).state is State.RUNNING
 
 
-def beside_one_custodian() -> Cluster:
-    """The fuller m0 has ended its custody of `OLD` ahead of need."""
-    cluster = holding(2)
-    assert runs(cluster, "other:1", "m0", 20) and cluster.custodians("old:1") == ["m1"]
-    cluster.nodes["m1"].agent.hashed.clear()
-    return cluster
-
-
 @pytest.mark.parametrize("harm", ["rotten", "deleted"])
 def test_one_custodians_old_word_does_not_let_the_last_sound_copy_go(harm):
-    cluster = beside_one_custodian()
+    cluster = holding(2)
     cluster.lost.add("old")
     if harm == "rotten":
         cluster.nodes["m1"].agent.rot_beneath("old")
     else:
         cluster.nodes["m1"].agent.disk.take(actions.Remove("copies/old@1/w/old"))
-    runs(cluster, "new:1", "m0", 20)
+    runs(cluster, "huge:1", "m0", 20)
     assert survives(cluster)
 
 
-@pytest.mark.parametrize("is_away", [False, True])
-def test_beside_one_custodian_a_look_at_the_origin_is_enough_or_else_the_custodians_read(is_away):
-    cluster = beside_one_custodian()
-    cluster.origin_is_away = is_away
-    assert runs(cluster, "new:1", "m0")
-    assert (readers(cluster), cluster.origin_reads) == (["m1"] * is_away, [])
-
-
-def test_no_earlier_read_counts_for_that():
+def test_no_earlier_read_stands_in_for_an_origin_that_is_away():
     cluster = holding(2)
     cluster.nodes["m1"].agent.rot_beneath("old")
     cluster.lost.add("old")
+    cluster.origin_is_away = True
     runs(cluster, "huge:1", "m0", 20)
     assert survives(cluster) and cluster.nodes["m1"].agent.state.store.damaged_files
 
@@ -249,69 +244,25 @@ def test_damage_at_the_origin_withdraws_them_and_each_eviction_then_costs_a_read
     assert not any(node.custody.evictable for node in cluster.nodes.values())
 
 
-@pytest.mark.parametrize(
-    ("it_is", "victim"), [("in use", "other:1"), ("idle", "old:1"), ("retired", "old:1")]
-)
-def test_a_last_copy_goes_last_unless_it_is_retired_or_has_long_been_idle(it_is, victim):
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_a_start_takes_a_last_copy_last(is_retired):
     cluster = Cluster(4, OLD, OTHER, NEW)
-    cluster.proof_counts_s = 3600
     cluster.cache("old:1", "m0")
-    cluster.now += LAST_COPIES_WAIT_S * (it_is == "idle")
-    if it_is == "retired":
+    if is_retired:
         cluster.submit(commands.RetireVersion("old:1"))
     cluster.cache("other:1", "m1", "m2", "m3", "m0")
-    cluster.run(10)
-    assert runs(cluster, "new:1", "m0") and victim not in cluster.nodes["m0"].held
-
-
-def test_room_is_made_ready_ahead_one_read_at_a_time_and_the_copies_stay():
-    models = [manifest_of(f"sole:{n}", **{f"sole{n}": 900 * MB}) for n in range(3)]
-    cluster = Cluster(3, HUGE, *models)
-    cluster.proof_counts_s, granted = 3600, []
-    cluster.on_change = lambda _: granted.append(
-        sum(bool(each.proving) for each in cluster.state.custody.values())
-    )
-    for n in range(3):
-        cluster.cache(f"sole:{n}", f"m{n}")
-    cluster.run(15)
-    assert len(cluster.origin_reads) == 3 and max(granted) == 1 and not cluster.state.custody
-    assert all(
-        node.held and cluster.reports[name].custody.ready_bytes is None
-        for name, node in cluster.nodes.items()
-    )
-
-
-def test_two_holders_that_both_need_the_room_next_are_both_ready_after_one_read_of_each_kind():
-    cluster = Cluster(2, HUGE, manifest_of("pair:1", pair=900 * MB))
-    cluster.proof_counts_s = 3600
-    cluster.cache("pair:1", "m0", "m1")
-    cluster.run(15)
-    assert len(cluster.origin_reads) == len(cluster.custodians("pair:1")) == 1
-    assert all(report.custody.ready_bytes is None for report in cluster.reports.values())
+    assert runs(cluster, "new:1", "m0") and cluster.nodes["m0"].held == {"old:1", "new:1"}
 
 
 def after_a_roll() -> Cluster:
     """Five machines will all evict `rolled:1` next."""
     cluster = Cluster(5, HUGE, manifest_of("rolled:1", rolled=900 * MB))
-    cluster.proof_counts_s = 3600
     cluster.cache("rolled:1", *cluster.nodes)
     cluster.run(15)
     return cluster
 
 
-def test_custodians_of_what_all_holders_will_evict_keep_their_custody_and_yet_are_ready():
-    cluster = after_a_roll()
-    assert len(cluster.custodians("rolled:1")) == 3
-    assert all(report.custody.ready_bytes is None for report in cluster.reports.values())
-    for node in cluster.nodes.values():
-        node.agent.hashed.clear()
-    starts = [cluster.start("huge:1", name) for name in cluster.nodes]
-    cluster.run(1)
-    assert {cluster.latest(start).state for start in starts} == {State.RUNNING}
-    assert not any("rolled" in node.agent.hashed for node in cluster.nodes.values())
-
-
-def test_each_of_them_still_looks_at_the_origin_before_its_copy_goes():
+def test_holders_that_all_need_the_room_keep_a_copy_of_what_the_origin_has_lost():
     cluster = after_a_roll()
     cluster.lost.add("rolled")
     for name in cluster.nodes:
@@ -320,44 +271,17 @@ def test_each_of_them_still_looks_at_the_origin_before_its_copy_goes():
     assert cluster.holders("rolled:1")
 
 
-def test_the_origin_is_not_read_ahead_for_a_release_that_a_rule_will_purge():
-    cluster = Cluster(5, HUGE, manifest_of("rolled:1", rolled=900 * MB))
-    cluster.run(1)
-    cluster.submit(commands.SaveVersion(manifest_of("rolled:2", newer=MB), gpus=1, warm=0))
-    cluster.submit(commands.SetRetention("rolled", 1))
-    cluster.cache("rolled:1", *cluster.nodes)
-    cluster.run(15)
-    assert not cluster.origin_reads
-
-
 def test_a_purge_calls_off_a_read_of_the_origin_which_would_take_it_for_a_loss():
     cluster = Cluster(1, HUGE, manifest_of("sole:1", sole=900 * MB))
     cluster.answer = lambda _: False
     cluster.cache("sole:1", "m0")
+    cluster.start("huge:1", "m0")
     cluster.run(10)
     assert cluster.nodes["m0"].asked and not cluster.nodes["m0"].agent.called_off
     cluster.submit(commands.RetireVersion("sole:1"))
     cluster.submit(commands.PurgeVersion("sole:1"))
     cluster.run(1)
     assert "sole:1" in cluster.nodes["m0"].agent.called_off
-
-
-def test_a_copy_that_is_used_again_is_back_in_custody():
-    cluster = Cluster(1, HUGE, manifest_of("sole:1", sole=900 * MB))
-    cluster.proof_counts_s = 3600
-    cluster.cache("sole:1", "m0")
-    cluster.run(10)
-    assert not cluster.custodians("sole:1")
-    assert runs(cluster, "sole:1", "m0", 3) and cluster.custodians("sole:1") == ["m0"]
-
-
-def test_a_read_ahead_of_need_does_not_excuse_the_look_at_the_eviction():
-    cluster = Cluster(1, HUGE, manifest_of("sole:1", sole=900 * MB))
-    cluster.proof_counts_s = 3600
-    cluster.cache("sole:1", "m0")
-    cluster.run(10)
-    cluster.lost.add("sole")
-    assert not runs(cluster, "huge:1", "m0", 5) and cluster.holders("sole:1")
 
 
 def full_of_last_copies() -> Cluster:
@@ -372,14 +296,6 @@ def full_of_last_copies() -> Cluster:
 
 def test_placement_prefers_a_machine_whose_room_is_ready():
     cluster = full_of_last_copies()
-    assert cluster.latest(cluster.start("huge:1")).machine == "m4"
-
-
-def test_and_among_those_one_that_need_give_up_no_last_copy():
-    cluster = full_of_last_copies()
-    cluster.origin_is_away, cluster.proof_counts_s = False, 3600
-    cluster.run(15)
-    assert all(report.custody.ready_bytes is None for report in cluster.reports.values())
     assert cluster.latest(cluster.start("huge:1")).machine == "m4"
 
 
@@ -404,7 +320,6 @@ def test_with_the_origin_away_it_moves_to_a_machine_whose_copies_another_holder_
     """After a while each of those has the only custody of one copy, and the others count as read."""
     soles = [manifest_of(f"sole:{n}", **{f"sole{n}": 800 * MB}) for n in range(3, 23)]
     cluster = Cluster(23, OLD, OTHER, HUGE, *soles)
-    cluster.proof_counts_s = 3600
     for n in range(3, 23):
         cluster.cache(f"sole:{n}", f"m{n}")
     cluster.run(idle_s)
@@ -421,7 +336,6 @@ def test_with_the_origin_away_it_moves_to_a_machine_whose_copies_another_holder_
 
 def test_a_start_does_not_leave_a_holders_read_for_a_machine_that_needs_the_origin():
     cluster = Cluster(3, OLD, HUGE, manifest_of("sole:1", sole=900 * MB))
-    cluster.proof_counts_s = 3600
     cluster.cache("sole:1", "m2")
     cluster.cache("old:1", "m0", "m1")
     cluster.run(10)
@@ -587,8 +501,9 @@ def test_it_reads_its_disk_each_time_that_it_vouches(harm):
     assert not vouches()
 
 
-def test_a_machine_that_has_yet_to_make_room_feeds_nobody_until_it_has_begun():
-    sole = [manifest_of(f"sole:{n}", **{f"sole{n}": 900 * MB}) for n in range(6)]
+@pytest.mark.parametrize("has_reserve", [False, True])
+def test_a_machine_whose_fetch_waits_for_room_feeds_nobody(has_reserve):
+    sole = [manifest_of(f"sole:{n}", **{f"sole{n}": (900 if has_reserve else 985) * MB}) for n in range(6)]
     cluster = Cluster(10, HUGE, *sole)
     cluster.origin_is_away = True
     for n in range(6):
@@ -605,6 +520,7 @@ def test_a_machine_that_has_yet_to_make_room_feeds_nobody_until_it_has_begun():
         cluster.scheduler.submit(
             commands.CreateStarts(name, StartSpec("huge:1", 1, machine=name), 1), cluster.now
         )
+    cluster.run(has_reserve)
     for _ in range(8):
         cluster.run(0.5)
         assert parents_of(roomy).isdisjoint(roomless) and None not in parents_of(roomless)

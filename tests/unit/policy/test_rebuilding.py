@@ -85,7 +85,7 @@ def test_each_rank_stays_with_its_part_and_gets_only_that_part_s_delta():
 
 
 def test_the_base_is_spared_although_the_orders_overtake_the_guidance():
-    cluster = with_base_on("m0", "m1", "m2", "m3", cap_bytes=550 * MB)
+    cluster = with_base_on("m0", "m1", "m2", "m3", cap_bytes=570 * MB)
     cluster.cache("cold:1", *cluster.nodes)
     cluster.run(10)
     node = next(node for name, node in cluster.nodes.items() if name not in cluster.custodians("hot:0"))
@@ -101,7 +101,7 @@ def test_the_base_is_spared_although_the_orders_overtake_the_guidance():
 
 
 def test_a_full_disk_waits_for_the_delta_although_the_guidance_overtakes_the_orders():
-    cluster = with_base_on("m0", "m1", "m2", "m3", cap_bytes=550 * MB)
+    cluster = with_base_on("m0", "m1", "m2", "m3", cap_bytes=570 * MB)
     cluster.cache("cold:1", *cluster.nodes)
     cluster.run(10)
     name = next(name for name in cluster.nodes if name not in cluster.custodians("cold:1"))

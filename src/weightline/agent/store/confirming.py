@@ -4,16 +4,12 @@ import asyncio
 import itertools
 import time
 from collections.abc import Callable, Sequence
-from functools import partial
 
-from msgspec.structs import replace
-
-from weightline.origin.turns import SharedProof
 from weightline.policy.agent.actions import ConfirmElsewhere
 from weightline.policy.agent.events import Confirming, Event, LookedElsewhere
 from weightline.protocol.messages import GivingUp, Needed, Proving, ProvingTurn, Vouched
 from weightline.records.manifests import FileEntry
-from weightline.records.proofs import FRESH_S, Attempt, Turn
+from weightline.records.proofs import FRESH_S
 from weightline.transfer.origin_reader import OriginReader
 
 CONTROLLER_S = 5.0
@@ -40,7 +36,7 @@ class Confirmations:
         self._asked: dict[int, asyncio.Future[_Answer]] = {}
         self._looking: dict[str, asyncio.Task[LookedElsewhere]] = {}
         self._found_lost: set[str] = set()
-        """SHA-256s for which no other machine's read counts, since it may be older than the damage."""
+        """SHA-256s for which no look counts, since it might not show the damage."""
 
     def hear(self, answer: _Answer) -> None:
         """A Vouched that comes first means that the controller cannot tell."""
@@ -111,66 +107,33 @@ class Confirmations:
 
     async def _read(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
         version, files, before = order.version, needed.files, self._origin.proof_bytes
-        hashes = {file.sha256 for file in files}
-        counts_s, began_at = partial(self._origin.proof_counts_s, files), time.monotonic()
-
-        async def lost_among(read: bool) -> tuple[str, ...]:
-            lost: tuple[str, ...] = ()
-            if read and not counts_s():
-                # A quick look finds most losses, and an origin that is away, before a read that may be long.
-                lost = await self._lost_among(order, files, before, read=False)
-                self._report(version, files, before)
-            lost = lost or await self._lost_among(order, files, before, read)
-            self._found_lost.update(lost)
-            if read and not lost:
-                self._found_lost -= hashes
-            return lost
-
-        async def take_turn(attempt: Attempt) -> Turn:
-            answer = await self._ask(Proving(next(self._ids), version, attempt))
-            return answer.turn if isinstance(answer, ProvingTurn) else Turn()
-
         if not files:
             return LookedElsewhere(version)
-        is_guest = needed.proved_by == "trusted_site"
-        # A custodian's read counts only for a moment, so it is of no use ahead of need.
-        if needed.may_rely and (is_guest or not order.only_look) and not (order.ahead or counts_s()):
-            question = Proving(0, version, by="reading")
-            if (word := (await self._await_other_sites(question)).turn).counts_s is not None:
-                return LookedElsewhere(version, saved=needed.saved, age_s=word.age_s)
-        if is_guest:
-            answer = await self._await_other_sites(Proving(0, version))
-            if not (proof := answer.turn).lost and proof.counts_s is None:
-                return LookedElsewhere(version, problem=answer.problem or _NO_CONTROLLER)
-        elif order.only_look and not hashes & self._found_lost:
-            proof = Turn(lost=await lost_among(False))
-        elif needed.proved_by == "agent" or counts_s() or hashes & self._found_lost:
-            proof = Turn(lost=await lost_among(True), counts_s=counts_s())
-        else:
-            proof = await SharedProof(
-                files,
-                take_turn,
-                lambda attempt: self._send(Proving(next(self._ids), version, attempt)),
-                lost_among,
-                counts_s,
-                lambda: self._origin.proof_bytes - before,
-                lambda progress: self._emit(Confirming(version, progress, 0)),
-                order.ahead,
-            ).run()
-        age_s = proof.age_s if is_guest else min(time.monotonic() - began_at, FRESH_S)
+        if needed.proved_by == "trusted_site":
+            return await self._await_trusted_site(order, needed)
+        hashes, began_at = {file.sha256 for file in files}, time.monotonic()
+        # A look finds most losses, and an origin that is away, before a read that may be long.
+        lost = await self._lost_among(order, files, before, read=False)
+        if not lost and (hashes & self._found_lost or not order.only_look):
+            self._report(version, files, before)
+            lost = await self._lost_among(order, files, before, read=True)
+            self._found_lost -= hashes
+        self._found_lost.update(lost)
         return LookedElsewhere(
-            version, proof.lost, saved=needed.saved, counts_s=proof.counts_s or 0.0, age_s=age_s
+            version, lost, saved=needed.saved, age_s=min(time.monotonic() - began_at, FRESH_S)
         )
 
-    async def _await_other_sites(self, question: Proving) -> ProvingTurn:
-        asked_at = time.monotonic()
-        while isinstance(answer := await self._ask(replace(question, id=next(self._ids))), ProvingTurn):
-            if not answer.turn.wait:
-                age_s = answer.turn.age_s + time.monotonic() - asked_at
-                return replace(answer, turn=replace(answer.turn, age_s=age_s))
+    async def _await_trusted_site(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
+        while True:
             asked_at = time.monotonic()
-            self._emit(Confirming(question.version, answer.turn.progress, 0))
-        return ProvingTurn(0)
+            answer = await self._ask(Proving(next(self._ids), order.version, order.only_look))
+            answer = answer if isinstance(answer, ProvingTurn) else ProvingTurn(0)
+            if (turn := answer.turn).lost or turn.counts_s is not None:
+                age_s = turn.age_s + time.monotonic() - asked_at
+                return LookedElsewhere(order.version, turn.lost, saved=needed.saved, age_s=age_s)
+            if not turn.wait:
+                return LookedElsewhere(order.version, problem=answer.problem or _NO_CONTROLLER)
+            self._emit(Confirming(order.version, turn.progress, 0))
 
     async def _lost_among(
         self, order: ConfirmElsewhere, files: Sequence[FileEntry], before: int, read: bool

@@ -11,6 +11,7 @@ from weightline.records.plans import FetchPlan, Recipe
 from weightline.records.reports import CopyWork
 from weightline.transfer.files import Handle
 from weightline.transfer.service import Fetch, Transfers
+from weightline.transfer.stripes import Allowance
 
 
 class Fetches:
@@ -25,6 +26,7 @@ class Fetches:
         urgent: bool,
         handles: Mapping[str, Handle],
         recipe: Recipe | None = None,
+        allowance: Allowance | None = None,
     ) -> None:
         self._name = manifest.version
         self._by_tree: dict[str, Fetch] = {}
@@ -37,6 +39,7 @@ class Fetches:
                 urgent,
                 {digest: handle for digest, handle in handles.items() if digest in digests},
                 recipe,
+                allowance,
             )
 
     def update(self, plan: FetchPlan | None, urgent: bool) -> None:

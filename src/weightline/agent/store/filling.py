@@ -16,6 +16,7 @@ from weightline.agent import host, kernel
 from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.fetches import Fetches
+from weightline.agent.store.head_start import HeadStart
 from weightline.agent.store.importing import import_files
 from weightline.agent.store.leases import Lease, lease_largest, release
 from weightline.agent.store.residency import FetchedFile, Residency
@@ -79,6 +80,9 @@ class Filling:
         self._fetch: Fetches | None = None
         self._thread: asyncio.Future[Any] | None = None
         self._copying = self._cancelled = False
+        self._wanted_bytes = sum(file.bytes for file in order.files)
+        room_bytes = self._wanted_bytes - order.short_bytes
+        self.head_start = HeadStart(disk.root, room_bytes) if order.short_bytes else None
 
     def work(self) -> CopyWork:
         if self._fetch and not self._copying:
@@ -106,6 +110,8 @@ class Filling:
         """Raises WeightlineError or OSError."""
         log.info("fetching %d of the files of %s", len(self._paths), self.order.manifest.version)
         done_before = self._done_bytes
+        if self.head_start:
+            self._leases = await self.head_start.begin(self._downloads(), self._wanted_bytes)
         await self._in_thread(self._prepare)
         self._copied_bytes = self._done_bytes - done_before
         self.admit_intruders()
@@ -114,6 +120,8 @@ class Filling:
             start = self._residency.start_mapper
             asyncio.get_running_loop().call_later(START_MAPPER_AFTER_S, try_to_start, "memory", start)
         chunk_lists = await fetch.wait()
+        if self.head_start:
+            await self.head_start.wait()
         log.info("fetched %s", self.order.manifest.version)
         behind = is_behind(*fetch.backlog(), self._disk_bytes_per_s)
         stamps, resident = await self._in_thread(partial(self._finish, chunk_lists, behind))
@@ -134,15 +142,28 @@ class Filling:
             await asyncio.gather(self._thread, return_exceptions=True)
         if self._fetch:
             await self._fetch.close()
-        leases, self._leases = self._leases, {}
+        leases, self._leases = (
+            [*self._leases.values(), *(self.head_start.close() if self.head_start else ())],
+            {},
+        )
         if leases:
-            await in_thread("disk", _let_go, list(leases.values()))
+            await in_thread("disk", _let_go, leases)
+
+    def _downloads(self) -> dict[str, int]:
+        """The sizes, by path, of the files that only a transfer will write."""
+        if self.order.recipe or self._import_dirs:
+            return {}
+        local = {source.file.digest for source in self.order.local}
+        return {self._paths[digest]: f.bytes for digest, f in self._firsts.items() if digest not in local}
 
     def _begin_transfer(self) -> Fetches:
         targets = {digest: Path(self._disk.path(path)) for digest, path in self._paths.items()}
         handles = {digest: self._leases[path] for digest, path in self._paths.items() if path in self._leases}
         order, plan, urgent = self.order, self._steering.plan, self._steering.urgent
-        self._fetch = Fetches(self._transfers, order.manifest, targets, plan, urgent, handles, order.recipe)
+        allowance = self.head_start.allowance if self.head_start else None
+        self._fetch = Fetches(
+            self._transfers, order.manifest, targets, plan, urgent, handles, order.recipe, allowance
+        )
         return self._fetch
 
     async def _in_thread(self, work: Callable[[], T]) -> T:
@@ -170,6 +191,8 @@ class Filling:
             path = disk.path(self._paths[digest])
             if self._cancelled:
                 return
+            if self._paths[digest] in self._leases:
+                continue
             if has_bytes := os.lstat(path).st_size:
                 files.uncache(path)
             twin = [disk.path(each) for each in local[digest].paths] if digest in local else []
@@ -182,8 +205,11 @@ class Filling:
             wanted[path] = file
         import_files(self._import_dirs, wanted, self._go_on)
         sizes = {self._paths[digest]: file.bytes for digest, file in self._firsts.items()}
-        self._leases = lease_largest(sizes, str(disk.root), writing=True)
-        self._allocate(sizes)
+        unleased = {path: size for path, size in sizes.items() if path not in self._leases}
+        is_early = bool(self._leases)
+        self._leases |= lease_largest(unleased, str(disk.root), writing=True)
+        if not is_early:
+            self._allocate(sizes)
 
     def _mends(self, twin: list[str], path: str, file: FileEntry) -> bool:
         """Only a twin that is right may overwrite what is staged, which may be the last good bytes."""

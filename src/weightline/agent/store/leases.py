@@ -31,9 +31,10 @@ class Lease:
 
     _descriptor = -1
 
-    def __init__(self, path: str, writing: bool) -> None:
-        flags = os.O_RDWR if writing else os.O_RDONLY
-        self._descriptor = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK)
+    def __init__(self, path: str, writing: bool, is_new: bool = False) -> None:
+        """`is_new`: the path is a folder, and this makes a file there that has no name yet."""
+        flags = (os.O_RDWR if writing else os.O_RDONLY) | (os.O_TMPFILE if is_new else os.O_NOFOLLOW)
+        self._descriptor = os.open(path, flags | os.O_NONBLOCK, 0o644)
         _held.add(self._descriptor)
         self._kind = kernel.WRITE_LEASE if writing else kernel.READ_LEASE
         self._readers: dict[int, int] = {}

@@ -252,6 +252,8 @@ class Storage:
                 self._emit(outcome)
             case actions.BeginFetch():
                 self._begin(action, self._fillings[action.job].run)
+            case actions.GiveRoom() if head_start := self._fillings[action.job].head_start:
+                await head_start.give_room()
             case actions.BeginFlush():
                 self._begin(action, partial(self._flush, action.job))
             case actions.Offer():

@@ -90,17 +90,8 @@ class Holders:
                 files = saved.files if saved else await self.needed_among(hashes, version)
             except WeightlineError:
                 return send(Vouched(asked.id, None))
-            provers: Provers = "trusted_site" if is_guest(self._catalog.state.sites) else "any_site"
-            send(
-                Needed(
-                    asked.id,
-                    files,
-                    saved if asked.hashes is None else None,
-                    0,
-                    provers,
-                    bool(saved) and (provers == "trusted_site" or len(self._catalog.state.sites) > 1),
-                )
-            )
+            provers: Provers = "trusted_site" if is_guest(self._catalog.state.sites) else "agent"
+            send(Needed(asked.id, files, saved if asked.hashes is None else None, proved_by=provers))
         return send(Vouched(asked.id, None))
 
     async def only_at_origin(self, name: str) -> Version | None:

@@ -135,7 +135,7 @@ class SimulatedCluster:
         self.served: set[int] = set()
         """The `id` of each event with `expect` of which a replica became ready."""
         verifies = not isinstance(settings, Baseline)
-        self._dispatcher = Dispatcher() if verifies else None
+        self._dispatcher = Dispatcher(len(fleet.sites) > 1) if verifies else None
         reports_memory = verifies or isinstance(settings, Serverless)
         world = World(
             fleet,

@@ -1,13 +1,13 @@
 """Custody's messages and reads. Its rules are the controller's and the agent's own."""
 
-import math
 from collections.abc import Callable, Iterable
 from functools import partial
 
+from msgspec.structs import replace
+
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.disk import Disk
-from weightline.lab.simulator.network import Flow, Network
-from weightline.origin.proof import read_counts_s
+from weightline.lab.simulator.network import LOOK_S, Flow, Network
 from weightline.policy.agent.actions import ActionQueue, ConfirmElsewhere, Inspect
 from weightline.policy.agent.custodian import Custodian
 from weightline.policy.agent.events import Confirming, Inspected, LookedElsewhere, Stamp
@@ -23,16 +23,12 @@ from weightline.records.machines import Machine
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
 
-_LOOK_S = 0.05
-"""A question to a controller, and a look at the origin's files."""
-_ASK_AGAIN_S = 0.5
-"""While another machine has the turn to read."""
-
 
 class Dispatcher:
     """Works out whose orders a commit has changed, as a controller does."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_other_sites: bool) -> None:
+        self._has_other_sites = has_other_sites
         self._state = CatalogState()
         self._largest = LargestVersion()
         self._custody: dict[str, CustodyOrders] = {}
@@ -49,7 +45,8 @@ class Dispatcher:
 
     def orders_for(self, name: str) -> Orders:
         if name not in self._custody:
-            self._custody[name] = custody_for(self._state, name, 0, self._largest.bytes)
+            custody = custody_for(self._state, name, 0, self._largest.bytes)
+            self._custody[name] = replace(custody, has_other_sites=self._has_other_sites)
         return orders_for(self._state, self._state.machines[name], 0, 0, self._custody[name])
 
 
@@ -118,7 +115,7 @@ class CustodyReads:
 
 
 class Proofs:
-    """One machine's reads of the origin before a last copy goes. They share its link and the origin's."""
+    """One machine's questions to the origin. A whole read shares the links with fetches."""
 
     def __init__(
         self,
@@ -131,33 +128,20 @@ class Proofs:
         self._machine, self._network, self._clock = machine, network, clock
         self._tell, self._wake = tell, wake
         self._open: dict[str, Flow] = {}
-        self._shared = shared = network.shared_proofs
-        self._counts_until, self._reading = shared.counts_until, shared.reading
 
     def begin(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool) -> None:
         """`is_needed`: it has not been purged."""
-        version, now = order.version, self._clock.now
-        is_read = is_needed and not order.only_look and now >= self._counts_until.get(version, -math.inf)
+        version, network = order.version, self._network
+        answer_at = network.evidence_at(version, manifest.bytes, order.only_look or not is_needed)
         done = partial(self._done, order, manifest, is_needed)
-        flow = self._open[version] = Flow(self._machine, version, manifest.bytes * is_read, done, True)
-        may_rely = is_read and not order.ahead and not self._network.is_lost(version)
-        if may_rely and (took_s := self._shared.reliance_s(self._network.site, version)) is not None:
-            flow.turn = -1
-            self._clock.after(_LOOK_S + took_s, self._done, order, manifest, False, flow)
-        elif flow.size and version in self._reading and self._reading[version].turn >= 0:
-            flow.turn = -1
-            self._clock.after(_ASK_AGAIN_S, self._ask_again, flow, order, manifest)
-        elif flow.size and self._network.reaches_origin:
-            self._reading[version] = flow
-            self._network.begin(flow)
+        flow = self._open[version] = Flow(
+            self._machine, version, manifest.bytes * (answer_at is None), done, True
+        )
+        if flow.size and network.reaches_origin:
+            network.begin(flow)
         else:
-            flow.turn = -1
-            self._clock.after(_LOOK_S, done, flow)
-
-    def _ask_again(self, waiting: Flow, order: ConfirmElsewhere, manifest: Manifest) -> None:
-        if self._open.get(order.version) is waiting:
-            self._tell(Confirming(order.version, int(self._reading[order.version].done)))
-            self.begin(order, manifest, True)
+            flow.turn, flow.began_at = -1, self._clock.now
+            self._clock.at(answer_at or self._clock.now + LOOK_S, done, flow)
 
     def call_off(self, version: str) -> None:
         if flow := self._open.pop(version, None):
@@ -169,12 +153,14 @@ class Proofs:
             self.call_off(version)
 
     def show_progress(self) -> None:
-        for flow in [flow for flow in self._open.values() if flow.turn >= 0]:
-            self._network.settle(flow)
-            self._tell(Confirming(flow.version, int(flow.done)))
+        for flow in self._open.values():
+            if flow.turn >= 0:
+                self._network.settle(flow)
+            # While the origin hashes, only the growth of the figure matters.
+            self._tell(Confirming(flow.version, int(flow.done or 1e9 * (self._clock.now - flow.began_at))))
 
     def _done(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool, flow: Flow) -> None:
-        version, now = order.version, self._clock.now
+        version = order.version
         if self._open.get(version) is not flow:
             return
         del self._open[version]
@@ -185,11 +171,5 @@ class Proofs:
         elif not self._network.reaches_origin or (flow.size and not flow.done):
             self._tell(LookedElsewhere(version, problem="it does not answer"))
         else:
-            if flow.size:
-                ahead_took_s = (now - flow.began_at) * order.ahead
-                self._counts_until[version] = now + read_counts_s(manifest.bytes, ahead_took_s)
-                self._clock.at(self._counts_until[version], self._wake)
-            self._tell(
-                LookedElsewhere(version, counts_s=max(0.0, self._counts_until.get(version, now) - now))
-            )
+            self._tell(LookedElsewhere(version))
         self._wake()

@@ -23,6 +23,7 @@ from weightline.policy.agent.actions import (
     ConfirmElsewhere,
     DiskJob,
     EndJob,
+    GiveRoom,
     Inspect,
 )
 from weightline.policy.agent.beneath import READ_FIRST_S
@@ -30,7 +31,7 @@ from weightline.policy.agent.disk_usage import Copy, Stage
 from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed, LookedElsewhere
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.needs import Needs
-from weightline.policy.agent.room import SETTLED_S
+from weightline.policy.agent.reserve import SETTLED_S
 from weightline.policy.agent.store import Condition, Store
 from weightline.policy.planner.index.rates import ASSUMED_REBUILD_BYTES_PER_S
 from weightline.policy.scheduler.waiting import MOVE_STALLED_AFTER_S
@@ -86,6 +87,8 @@ class SimulatedMachine:
         self.wants = Wants()
         self._actions_due = ActionQueue()
         self._flows: dict[int, Flow] = {}
+        self._room_bytes: dict[int, float] = {}
+        """By job: what a fetch with a head start may still bring."""
         self._bases: dict[str, str] = {}
         """By copy, what its latest fetch rebuilds it from."""
         self.is_online = True
@@ -198,14 +201,15 @@ class SimulatedMachine:
         self._reads.show_progress()
         answered = True
         while answered:
-            # An agent reviews its room every second. This one sleeps, and so reviews it whenever it wakes.
-            store.room.review_at = now if self._world.verifies else math.inf
+            # An agent reviews its reserve every second. This one sleeps, and so reviews it whenever it wakes.
+            store.reserve.review_at = now if self._world.verifies else math.inf
             store.advance(needs, now)
             self._reads.custodian.advance(now)
             answered = sum(map(self._carry_out, self._actions_due.take())) > 0
-        if store.last_copies.pressing() and not now < self._tick_at < math.inf:
-            self._tick_at = now + _TICK_S
-            self._clock.at(self._tick_at, self.advance)
+        due_at = now + _TICK_S if store.last_copies.spare() else max(store.reserve.refill_at, now + _TICK_S)
+        if due_at < math.inf and not now < self._tick_at <= due_at:
+            self._tick_at = due_at
+            self._clock.at(due_at, self.advance)
         for version in self.memory.resident(math.inf) if self._world.reports_memory else ():
             if version not in self.store.usage.copies:
                 self.memory.forget(version)
@@ -220,6 +224,10 @@ class SimulatedMachine:
                 self._begin(action)
             case EndJob() if action.job in self._flows:
                 world.network.end(self._flows.pop(action.job))
+                self._room_bytes.pop(action.job, None)
+            case GiveRoom():
+                self._room_bytes.pop(action.job)
+                world.network.give_room(self._flows[action.job])
             case BeginFlush():
                 store.flushed(Flushed(action.job), now)
                 return True
@@ -251,6 +259,8 @@ class SimulatedMachine:
         self._bases.pop(order.manifest.version, None)
         if base:
             self._bases[order.manifest.version] = base
+        if order.short_bytes:
+            self._room_bytes[order.job] = max(0, size - order.short_bytes)
         self._flow(order, size, deltas if base else whole + deltas)
         if self._world.verifies and self._world.fleet.disk_bytes_per_s:
             # An agent gives a fetch its memory before the first byte arrives.
@@ -265,6 +275,9 @@ class SimulatedMachine:
         )
         flow.copy, flow.later_bytes = order.manifest.version, sum(size for _, size in later)
         flow.later_bytes += fetch_bytes if flow.copy in self._bases else 0
+        if order.job in self._room_bytes:
+            flow.room_bytes = self._room_bytes[order.job]
+            self._room_bytes[order.job] = max(0, flow.room_bytes - size)
         self._world.network.begin(flow)
         self._report_while(flow, first=True)
 
@@ -337,8 +350,11 @@ class SimulatedMachine:
                     base=self._bases.get(flow.copy, ""),
                 )
             )
-        if len(work) < len({*self.wants.fetch, *self.awaited}):
-            work += [each for each in self.store.work() if each.reason]
+        stands_still = [flow.copy for flow in self._flows.values() if flow.done >= flow.room_bytes]
+        if stands_still or len(work) < len({*self.wants.fetch, *self.awaited}):
+            going_on = {flow.copy for flow in self._flows.values()}.difference(stands_still)
+            held_up = {w.version: w for w in self.store.work() if w.reason and w.version not in going_on}
+            work = [*(each for each in work if each.version not in held_up), *held_up.values()]
         now, memory = world.clock.now, self.memory
         if world.reports_memory:
             work += [CopyWork(version, Phase.VERIFYING, 0, 0) for version in memory.loading(now)]
@@ -357,14 +373,14 @@ class SimulatedMachine:
         world.on_report(report)
 
     def _custody_report(self) -> CustodyReport:
-        custodian, last_copies, room = self._reads.custodian, self.store.last_copies, self.store.room
+        custodian, last_copies, room = self._reads.custodian, self.store.last_copies, self.store.reserve
         return CustodyReport(
             read=dict(custodian.read),
             read_bytes=custodian.urgent_bytes,
-            spare=last_copies.spare,
+            spare=last_copies.spare(),
             pressing=last_copies.pressing(),
             proved=last_copies.proved(),
             ready_bytes=room.ready_bytes,
-            plain_bytes=room.plain_bytes,
+            reserve_bytes=room.bytes,
             shared_bytes=room.shared_bytes,
         )

@@ -1,8 +1,9 @@
 """Fetches as flows. Fan-out is taken to work: every receiver runs near its own link's speed."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import islice
 from typing import NamedTuple
 
@@ -13,6 +14,10 @@ from weightline.records.names import version_of
 
 EFFICIENCY = 0.97
 """The share of a link that a pipelined fan-out delivers."""
+LOOK_S = 0.05
+"""A question to a controller, and a look at the files of an origin that is near."""
+HASH_BYTES_PER_S = 1e9
+"""An origin hashes one version after another, at this rate or as fast as it sends."""
 ROUND_TRIPS_TO_BEGIN = 8
 """What connecting, finding the files and widening the reads cost a fetch from the origin."""
 _SAMPLED_FLOWS = 8
@@ -30,6 +35,8 @@ class Flow:
     """What it fills. For a part's share, that is not `version`."""
     later_bytes: int = 0
     """What further flows will bring to that copy."""
+    room_bytes: float = math.inf
+    """It stands still once it has brought so much, until its victims have gone."""
     began_at: float = 0.0
     rate: float = 0.0
     done: float = 0.0
@@ -50,16 +57,6 @@ class Flow:
         return f"{self.version} for {self.machine}" if self.is_proof else self.version
 
 
-@dataclass
-class SharedProofs:
-    """One machine reads a version at the origin, and its read counts for all."""
-
-    counts_until: dict[str, float] = field(default_factory=dict)
-    reading: dict[str, Flow] = field(default_factory=dict)
-    reliance_s: Callable[[str, str], float | None] = lambda *_: None
-    """As that of `Seniors`."""
-
-
 class Origin:
     """The origin, which shares its rate evenly among the copies that it sends into all the sites."""
 
@@ -67,7 +64,11 @@ class Origin:
         self.networks: list[Network] = []
         self.gone: set[str] = set()
         """The versions that it has lost."""
-        self.proofs: SharedProofs | None = None
+        self.relays = False
+        """Whether sites feed each other."""
+        self.hashes_until = 0.0
+        self.hashed_at: dict[str, float] = {}
+        """By version: when the latest hash that was asked of it ends."""
         self.share = bytes_per_s
         """The rate of one copy, unless its site's link allows less."""
         self._bytes_per_s = bytes_per_s
@@ -132,7 +133,6 @@ class Network:
     ) -> None:
         self._origin, self._wan_bytes_per_s, self._round_trip_s, self.site = uplink
         self._origin.networks.append(self)
-        self.shared_proofs = self._origin.proofs or SharedProofs()
         self._flowing_at: dict[str, float] = {}
         """When the first bytes of each version in `entering` come."""
         self._cuts = 0
@@ -181,6 +181,20 @@ class Network:
             map(self._link_share, islice(self.of_version.get(stream, ()), _SAMPLED_FLOWS)), default=0.0
         )
 
+    def evidence_at(self, version: str, size: int, only_look: bool) -> float | None:
+        """When the origin would have answered. None if the files must be read across the network."""
+        origin, kind, now = self._origin, self._fleet.origin_evidence, self._clock.now
+        if not only_look and kind == "read":
+            return None
+        if not only_look and kind == "hash" and self.reaches_origin:
+            if origin.hashed_at.get(version, now) <= now:
+                bytes_per_s = max(HASH_BYTES_PER_S, self._fleet.origin_bytes_per_s)
+                origin.hashed_at[version] = origin.hashes_until = (
+                    max(now, origin.hashes_until) + size / bytes_per_s
+                )
+            now = origin.hashed_at[version]
+        return now + LOOK_S + ROUND_TRIPS_TO_BEGIN * self._round_trip_s
+
     def is_lost(self, version: str) -> bool:
         return version_of(version) in self._origin.gone
 
@@ -200,6 +214,12 @@ class Network:
         if not self.of_version[flow.stream]:
             del self.of_version[flow.stream]
         self._changed(flow, -1)
+
+    def give_room(self, flow: Flow) -> None:
+        if flow.turn >= 0:
+            self.settle(flow)
+            flow.room_bytes, flow.rate, flow.turn = math.inf, 0.0, flow.turn + 1
+            self._rerate([flow])
 
     def set_online(self, machine: int, online: bool) -> None:
         (self._offline.discard if online else self._offline.add)(machine)
@@ -241,7 +261,7 @@ class Network:
         else:
             self.fetched_bytes += moved
         if flow.done > self.entering.get(stream := flow.stream, flow.size):
-            if flow.is_proof or not self._origin.proofs:
+            if flow.is_proof or not self._origin.relays:
                 self.origin_bytes[version_of(flow.version)] += round(flow.done) - round(self.entering[stream])
             self.entering[stream] = flow.done
 
@@ -267,7 +287,7 @@ class Network:
 
     def _rerate(self, flows: Iterable[Flow]) -> None:
         for flow in flows:
-            rate = EFFICIENCY * self._share(flow)
+            rate = EFFICIENCY * self._share(flow) if flow.done < flow.room_bytes else 0.0
             if self._finds_nothing(flow):
                 rate, flow.lost = 0.0, True
                 self._clock.after(0.0, self._finish, flow)
@@ -276,7 +296,8 @@ class Network:
                 flow.rate = rate
                 flow.turn += 1
                 if rate:
-                    self._clock.after((flow.size - flow.done) / rate, self._finish, flow, flow.turn)
+                    left_bytes = min(flow.size, flow.room_bytes) - flow.done
+                    self._clock.after(max(0.0, left_bytes) / rate, self._finish, flow, flow.turn)
 
     def _finds_nothing(self, flow: Flow) -> bool:
         if not (self.is_lost(flow.version) and flow.stream in self.entering and self.reaches_origin):
@@ -300,6 +321,10 @@ class Network:
         return rate
 
     def _finish(self, flow: Flow, turn: int | None = None) -> None:
-        if flow.turn >= 0 and turn in (flow.turn, None):
+        if flow.turn >= 0 and turn == flow.turn and flow.room_bytes < flow.size:
+            self.settle(flow)
+            flow.room_bytes = flow.done
+            self._rerate([flow])
+        elif flow.turn >= 0 and turn in (flow.turn, None):
             self.end(flow)
             flow.on_done(flow)

@@ -14,7 +14,6 @@ from weightline.lab.simulator.anywhere import Anywhere
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.faults import hit_origin, outage_s
 from weightline.lab.simulator.network import Origin
-from weightline.lab.simulator.seniors import Seniors
 from weightline.lab.simulator.site import SimulatedSite
 from weightline.lab.simulator.wan import Wan
 from weightline.lab.workloads.bases import bases_first, bases_of
@@ -33,7 +32,6 @@ from weightline.lab.workloads.model import (
     Workload,
 )
 from weightline.lab.workloads.summary import Sample, Summary, summarize
-from weightline.policy.agent.room import SETTLED_S
 from weightline.policy.planner import PlannerSettings
 from weightline.records.mirrors import FIRST_NAME
 
@@ -89,8 +87,6 @@ class _Player:
             for index, site in enumerate(workload.fleet.every_site())
         }
         self._clusters = [site.cluster for site in self._sites.values()]
-        if self._origin.proofs:
-            self._origin.proofs.reliance_s = Seniors(fleet, self._sites).reliance_s
         self._anywhere = Anywhere(fleet, self._sites, settings, self._clock, self._at)
         for site in self._sites.values():
             site.cluster.on_lost = partial(self._ask_again, site)
@@ -132,9 +128,6 @@ class _Player:
             machine.advance()
         for cluster in self._clusters:
             cluster.step()
-        for machine in machines:
-            if machine.store.room.pending:
-                self._clock.at(SETTLED_S, machine.advance)
 
     def play(self) -> Result:
         workload, clock, sites = self._workload, self._clock, list(self._sites.values())

@@ -11,7 +11,7 @@ from zlib import crc32
 
 from weightline.common.chunks import chunk_bytes_for
 from weightline.lab.simulator.clock import VirtualClock
-from weightline.lab.simulator.network import EFFICIENCY, ROUND_TRIPS_TO_BEGIN, Network, Origin, SharedProofs
+from weightline.lab.simulator.network import EFFICIENCY, ROUND_TRIPS_TO_BEGIN, Network, Origin
 from weightline.lab.workloads.fleet import ORIGIN, Fleet, Site, round_trips_s
 from weightline.lab.workloads.model import Model
 from weightline.lab.workloads.summary import Crossings
@@ -70,7 +70,7 @@ class Wan(Origin):
 
     def __init__(self, fleet: Fleet, clock: VirtualClock, saved: Mapping[str, Model]) -> None:
         super().__init__(fleet.origin_bytes_per_s)
-        self.proofs = SharedProofs()
+        self.relays = True
         self._fleet, self._clock, self._saved = fleet, clock, saved
         self._sites = {site.name: site for site in fleet.sites}
         self._offers = {

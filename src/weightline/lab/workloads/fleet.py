@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Iterable
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta
 from msgspec.structs import force_setattr, replace
@@ -17,6 +17,8 @@ SiteName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 ORIGIN = "origin"
 """Stands for the origin wherever sites are named. It lies outside every site."""
 _MOST_SITES_WITH_STANDBYS = 8
+OriginEvidence = Literal["look", "hash", "read"]
+"""Nothing, as at S3 or with a mirror; its own hash of the files; or a whole read by the machine."""
 
 
 class SlowMachine(Data):
@@ -71,6 +73,8 @@ class Fleet(Data):
     """Simulator only: how long a server takes before it reads its files."""
     prestart: bool = False
     """Simulator only: that time runs beside the fetch. The rival policies cannot do that."""
+    origin_evidence: OriginEvidence = "hash"
+    """Simulator only: what the origin needs beside a look, before a last copy goes."""
     far_origin: bool = False
     """The origin answers late and limits each connection, like a bucket. The simulator ignores it."""
     mirror: bool = False

@@ -219,6 +219,7 @@ RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
         old_versions=70_000,
         old_shares=(0.5, 10.0),
         disk_bytes=3_800 * 10**9,
+        origin_evidence="look",
     ),
     "sites-mixed": SitesTraffic("mixed-lab over 4 uneven sites with tastes of their own", _LAB),
     "anywhere-lab": SitesTraffic(

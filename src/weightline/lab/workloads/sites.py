@@ -8,7 +8,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from weightline.lab.workloads.fleet import ORIGIN, Fleet, RoundTrip, Site
+from weightline.lab.workloads.fleet import ORIGIN, Fleet, OriginEvidence, RoundTrip, Site
 from weightline.lab.workloads.mixed import MixedTraffic
 from weightline.lab.workloads.model import Event, FaultEvent, Model, Preload, StartEvent, Values, Workload
 from weightline.lab.workloads.parts import fill_disks, make_model, old_models, popularity
@@ -76,6 +76,7 @@ class SitesBurst:
     """Their sizes, as shares of the model's."""
     disk_bytes: int | None = None
     """Default: one and a half models."""
+    origin_evidence: OriginEvidence = "hash"
 
     def generate(self, name: str, rng: Random) -> Workload:
         sites, round_trips = uneven_sites(
@@ -92,6 +93,7 @@ class SitesBurst:
             flow_bytes_per_s=self.wan_bytes_per_s[0] / 10,
             round_trips=round_trips,
             controllers=1,
+            origin_evidence=self.origin_evidence,
         )
         model = make_model("cold-0:1", self.model_bytes, _GPUS, rng, 0, self.values)
         least, most = (share * self.model_bytes for share in self.old_shares)

@@ -162,6 +162,14 @@ class BeginFetch(Data):
     """By path in the copy: the numbers of the files to keep in memory."""
     recipe: Recipe | None = None
     """The files that it reads are on offer."""
+    short_bytes: int = 0
+    """Until GiveRoom, so many of the files' bytes have no room on the disk."""
+
+
+class GiveRoom(Data):
+    """The removals before it have made all the room that a fetch needs."""
+
+    job: int
 
 
 class BeginFlush(Data):
@@ -234,7 +242,7 @@ class ConfirmElsewhere(Data):
     version: str
     manifest: Manifest | None
     ahead: bool = False
-    """No eviction waits for it."""
+    """It is for the reserve, and no start waits for it."""
     only_look: bool = False
     """It is enough that the files are there, so no large one is read."""
     alone: bool = False
@@ -242,7 +250,17 @@ class ConfirmElsewhere(Data):
 
 
 StoreAction = (
-    DiskJob | ScanDisk | BeginFetch | BeginFlush | EndJob | Offer | Withdraw | Expect | Unmap | UnlockPages
+    DiskJob
+    | ScanDisk
+    | BeginFetch
+    | GiveRoom
+    | BeginFlush
+    | EndJob
+    | Offer
+    | Withdraw
+    | Expect
+    | Unmap
+    | UnlockPages
 )
 
 

@@ -251,6 +251,10 @@ class DiskUsage:
         self.by_digest: dict[str, dict[HeldFile, None]] = {}
         self.mapped: dict[int, HeldFile] = {}
         """By their numbers."""
+        self.head_start: Copy | None = None
+        """A copy that is booked beyond the cap, and is fetched into the free space while its victims go."""
+        self.short_bytes = 0
+        """What it may not write meanwhile."""
 
     @property
     def memory_bytes(self) -> int:
@@ -344,7 +348,7 @@ class DiskUsage:
         """`used_bytes`, with each file counted once although leftovers link to it."""
         links = [link for each in self._links.values() for link in each.items()]
         unheld = {file: size for file, size in links if isinstance(file, int) or not file.holders}
-        return self.used_bytes - sum(size for _, size in links) + sum(unheld.values())
+        return self.used_bytes - self.short_bytes - sum(size for _, size in links) + sum(unheld.values())
 
     def is_precious(self, name: str) -> bool:
         """Whether there is a leftover of this name that may have a whole file of some version."""
@@ -433,13 +437,14 @@ class DiskUsage:
         candidates: Iterable[Copy],
         kept_leftovers: Collection[str] = (),
         at_least: Room | None = None,
+        keep_free: int = 0,
     ) -> Eviction | None:
         """Chooses what to evict: leftovers first, then as few of `candidates`, in their order, as will do.
 
         Returns None if all of them would not free enough.
         """
         floor = at_least or Room()
-        over_cap = self.used_bytes + self.growth(newcomers) - self.capacity_bytes
+        over_cap = self.used_bytes + self.growth(newcomers) + keep_free - self.capacity_bytes
         excess = Room(max(over_cap, floor.bytes), floor.inodes)
         leftovers, kept = [], {*kept_leftovers, *map(copy_folder, newcomers)}
         for name, room in self.leftovers.items():

@@ -299,8 +299,6 @@ class LookedElsewhere(Data):
     """The catalog's, if the question had none."""
     called_off: bool = False
     """It says nothing."""
-    counts_s: float = 0.0
-    """For how long the read counts. Until then a repeat takes only a quick look."""
     age_s: float = 0.0
     """Every file has been seen within this time."""
 

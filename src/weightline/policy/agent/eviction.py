@@ -81,14 +81,20 @@ class Evictor:
         return False
 
     def plan(
-        self, newcomers: dict[str, Footprint], needs: Needs, urgent: bool, lack: Room | None, now: float
+        self,
+        newcomers: dict[str, Footprint],
+        needs: Needs,
+        urgent: bool,
+        lack: Room | None,
+        now: float,
+        keep_free: int = 0,
     ) -> Eviction | None:
         """Leftovers whose confirmation is late are chosen only if nothing else can go sooner."""
 
         def plan(kept: set[str]) -> Eviction | None:
             victims = self._victims(needs, urgent, now, immune) if needs.guided or newcomers else ()
             candidates = (copy for copy in victims if copy.committed or not (lack and newcomers))
-            eviction = self._usage.plan_eviction(newcomers, candidates, kept, lack)
+            eviction = self._usage.plan_eviction(newcomers, candidates, kept, lack, keep_free)
             if eviction and eviction.copies and len(self._usage.deltas) > SPENT_DELTAS_KEPT:
                 eviction.copies.extend(
                     each for each in self._oldest_deltas(needs) if each not in eviction.copies
@@ -111,7 +117,7 @@ class Evictor:
     def shrink(self, needs: Needs, now: float) -> None:
         """Evicts if the cap was lowered, if others have put files here, or if a launch would find no room."""
         lack, self._launch_lack = self._launch_lack, None
-        if not lack and self._usage.used_bytes <= self._usage.capacity_bytes:
+        if not lack and (self._usage.head_start or self._usage.used_bytes <= self._usage.capacity_bytes):
             return
         eviction = self.plan({}, needs, True, lack, now)
         if eviction is None and lack:
@@ -151,10 +157,9 @@ class Evictor:
             self.evict(purged.where(lambda version: version not in staying), needs)
 
     def evict_ripe(self, eviction: Eviction, needs: Needs, now: float) -> Room:
-        """Evicts the part whose confirmations would lapse while others are awaited, and returns its room."""
-        ripe = eviction.where(lambda version: needs.guided and self._last_copies.is_ripe(version, now))
+        """Evicts the part that may go, which could lose that while others are awaited. Returns its room."""
         # One that is wanted here would take its room again at once.
-        ripe = ripe.where(lambda version: version not in needs.ahead)
+        ripe = eviction.where(lambda version: needs.guided and version not in needs.ahead)
         unripe = [v for v in self._usage.at_stake(ripe) if not self._last_copies.may_go(v, now)]
         staying = self._usage.with_sources(unripe)
         ripe = ripe.where(lambda version: version not in staying)

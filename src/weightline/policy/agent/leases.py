@@ -21,8 +21,7 @@ class Leases:
         self.versions: frozenset[str] = frozenset()
         """Those with a lease other than a start's or custody."""
         self.custody: frozenset[str] = frozenset()
-        self.expects_starts = False
-        """Whether a start or a further reload could come, so that room is worth having ready."""
+        self._is_active = False
         self._evictable: frozenset[str] = frozenset()
         self._thin: frozenset[str] = frozenset()
         self._guarded: frozenset[str] = frozenset()
@@ -33,10 +32,7 @@ class Leases:
     def obey(self, orders: Orders, now: float) -> None:
         self._heard_at, self.are_committed = now, orders.custody is not None
         self.versions = frozenset(lease.version for lease in orders.leases)
-        machine, staying = orders.machine, (start for start in orders.starts if not start.spec.preemptible)
-        busy_gpus = sum(len(start.booked_gpus) for start in staying)
-        may_get_more = busy_gpus < max(1, machine.spec.gpus) or any(start.reloaded for start in orders.starts)
-        self.expects_starts = machine.duty is Duty.ACTIVE and may_get_more
+        self._is_active = orders.machine.duty is Duty.ACTIVE
         if (custody := orders.custody or _NONE) != self.orders:
             self.orders = custody
             self.custody, self._thin = frozenset(custody.held), frozenset(custody.thin)
@@ -48,6 +44,15 @@ class Leases:
 
     def is_alone(self, now: float) -> bool:
         return now >= max(self._recent_until, self._heard_at + RECENT_S)
+
+    @property
+    def largest_bytes(self) -> float:
+        """Of the fleet's versions. A site knows the sizes only of those that it has imported."""
+        return inf if self.orders.has_other_sites else self.orders.room_bytes
+
+    def may_refill(self, now: float) -> bool:
+        """Whether starts may come here, and the marks are known."""
+        return self._is_active and now < self._recent_until
 
     def is_evictable(self, version: str, now: float) -> bool:
         return version in self._evictable and now < self._recent_until

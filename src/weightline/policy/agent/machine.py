@@ -221,12 +221,12 @@ class AgentState:
             },
             doubted=tuple(custodian.doubted),
             read_bytes=custodian.urgent_bytes,
-            spare=last_copies.spare,
+            spare=last_copies.spare(),
             pressing=last_copies.pressing(),
             proved=last_copies.proved(),
-            ready_bytes=self.store.room.ready_bytes,
-            plain_bytes=self.store.room.plain_bytes,
-            shared_bytes=self.store.room.shared_bytes,
+            ready_bytes=self.store.reserve.ready_bytes,
+            shared_bytes=self.store.reserve.shared_bytes,
+            reserve_bytes=self.store.reserve.bytes,
         )
 
     @property

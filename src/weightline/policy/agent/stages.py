@@ -10,6 +10,7 @@ from weightline.policy.agent.actions import (
     ActionQueue,
     BeginFetch,
     EndJob,
+    GiveRoom,
     Note,
     Offer,
     Remove,
@@ -82,6 +83,20 @@ class Stages:
         for copy, steps in last_steps.items():
             self._order(copy, steps, {})
 
+    def give_head_start(self, copy: Copy, needs: Footprint) -> None:
+        """Reserves a copy whose victims may not go yet."""
+        self.reserve({copy: needs}, Eviction([], []))
+        self.usage.head_start, self.usage.short_bytes = (
+            copy,
+            self.usage.used_bytes - self.usage.capacity_bytes,
+        )
+
+    def give_room(self) -> None:
+        """Call it once the victims of a head start have been evicted."""
+        if (copy := self.usage.head_start) and copy.stage is Stage.FETCHING:
+            self._actions_due.add(GiveRoom(copy.job))
+        self.usage.head_start, self.usage.short_bytes = None, 0
+
     def evict(self, eviction: Eviction) -> None:
         for name in eviction.leftovers:
             self.usage.drop_leftover(name)
@@ -108,6 +123,11 @@ class Stages:
         if copy.in_memory:
             self.usage.drop_leftover(name)
             steps = durable.remove_from_memory(name)
+        elif copy is self.usage.head_start:
+            # A leftover is booked in full, for which there is no room.
+            self.usage.head_start, self.usage.short_bytes = None, 0
+            self.usage.drop_leftover(name)
+            steps = [*durable.remove_leftover(name), durable.SYNC_REMOVALS]
         steps += self._unlist(copy)
         if steps:
             self._remove(name, steps, copy.shared)
@@ -257,6 +277,9 @@ class Stages:
         self, copy: Copy, coming: list[Copy], awaited: Collection[str], admit: Admit | None, now: float
     ) -> None:
         missing = [entry for entry in copy.manifest.files if not copy.files[entry.path].whole]
+        short_bytes = self.usage.short_bytes if copy is self.usage.head_start else 0
+        if short_bytes and not missing:
+            return
         if not missing:
             copy.stage, copy.job, copy.advanced_at = Stage.FLUSHING, self._actions_due.new_job(), now
             self._copies[copy.job] = copy
@@ -280,7 +303,7 @@ class Stages:
                 self.end_job(rival)
             else:
                 taken.update(entry.digest for entry in rival.targets if entry.bytes > SMALL_FILE_BYTES)
-        if targets := tuple(entry for entry in missing if entry.digest not in taken):
+        if (targets := tuple(e for e in missing if e.digest not in taken)) and not (short_bytes and taken):
             copy.stage, copy.job, copy.targets = Stage.FETCHING, self._actions_due.new_job(), targets
             self._copies[copy.job] = copy
             twins = map(self.usage.whole_file, dict.fromkeys(entry.digest for entry in targets))
@@ -292,9 +315,9 @@ class Stages:
             split = _split_in(copy.steering[0])
             manifest = replace(copy.manifest, shares=split) if split else copy.manifest
             recipe = ingredients(self.usage, targets).recipe if self.usage.deltas else None
-            self._actions_due.add(
-                BeginFetch(copy.job, manifest, copy.folder, targets, local, *copy.steering, mappings, recipe)
-            )
+            steering = copy.steering
+            order = BeginFetch(copy.job, manifest, copy.folder, targets, local, *steering, mappings, recipe)
+            self._actions_due.add(replace(order, short_bytes=short_bytes))
 
     def _order(self, copy: Copy, steps: list[Step], watched: dict[str, HeldFile]) -> None:
         copy.job = self._on_disk(steps, watched, layout.staged_path(copy.version))

@@ -33,7 +33,7 @@ from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.pins import Pin
 from weightline.policy.agent.rebuilds import Rebuilds
 from weightline.policy.agent.recovery import recover
-from weightline.policy.agent.room import ReadyRoom
+from weightline.policy.agent.reserve import Reserve
 from weightline.policy.agent.stages import Admit, Stages
 from weightline.policy.footprint import Footprint, Room, footprint, total_of
 from weightline.records.machines import copy_folder
@@ -52,6 +52,8 @@ SLOW_FLUSH_S = 1.0
 RETRY_FETCH_S = 30.0
 RETRY_SURVEY_S = 5.0
 RETRY_REMOVAL_S = 600.0
+LEAST_HEAD_START = 0.02
+"""A fetch begins ahead of its victims' checks if this share of it fits into the free space."""
 MAX_DISK_FAILURES = 4
 """A version fails at this many disk errors. Earlier ones may be down to a file that vanished."""
 
@@ -80,6 +82,7 @@ class _Attempt:
     freed: Room = field(default_factory=Room)
     awaited_since: float = inf
     has_failed: bool = False
+    had_head_start: bool = False
 
 
 class Store:
@@ -90,7 +93,6 @@ class Store:
         self.health = DiskHealth()
         self.leases = Leases()
         self.last_copies = LastCopies(self.leases, actions_due)
-        self.room = ReadyRoom(self.leases, self.last_copies)
         self.damage = KnownDamage(actions_due)
         self.rebuilds = Rebuilds(actions_due)
         self.failures: dict[str, Reason] = {}
@@ -113,6 +115,7 @@ class Store:
             self.last_copies,
             lambda version: self._repairs.pop(version, None),
         )
+        self.reserve = Reserve(self.leases, self.last_copies, self.evictor)
         self.latent = LatentVersions()
         self.in_memory = InMemory(self.evictor, self.last_copies, self.latent, memory_bytes)
         self._backings = Backings(self.evictor)
@@ -170,7 +173,8 @@ class Store:
 
     def work(self) -> Iterator[CopyWork]:
         setbacks = (setback.work for setback in self._setbacks.values())
-        return self.rebuilds.shown([*self._stages.work(self.health), *setbacks, *self._held_up.values()])
+        going_on = (work for work in self._stages.work(self.health) if work.version not in self._held_up)
+        return self.rebuilds.shown([*going_on, *setbacks, *self._held_up.values()])
 
     def survey(self) -> None:
         """Drops the account of the store, which is rebuilt from a listing of the disk."""
@@ -330,18 +334,12 @@ class Store:
             self._reserve_all(needs, now)
             self.evictor.shrink(needs, now)
             self.evictor.discard_purged(needs, now)
+            self.reserve.advance(self.usage, needs, now)
             self._trace_sources()
             self.last_copies.settle()
             self.rebuilds.advance(needs, self._stages, self._setbacks, now)
             self.in_memory.confirm(self._stages, self.rebuilds.waiting)
             self._stages.advance(needs.hurried, needs.plans, admit, now, self.rebuilds.waiting)
-            if now >= self.room.review_at:
-                self.room.review(
-                    self.usage,
-                    lambda: self.evictor.unleased(needs),
-                    self.evictor.kept_leftovers(needs),
-                    now,
-                )
 
     def _use_memory(self, needs: Needs, now: float) -> Needs:
         """Gives the needs with the leases of the releases in memory."""
@@ -378,10 +376,9 @@ class Store:
     def obey(self, orders: Orders, now: float) -> None:
         before = self.leases.orders
         self.leases.obey(orders, now)
-        if self.leases.orders.purged != before.purged:
-            self.last_copies.purged(sorted({*self.leases.orders.purged} - {*before.purged}))
-        if self.leases.orders.prove != before.prove:
-            self.room.review_at = now
+        if (after := self.leases.orders) is not before:
+            news = {*after.purged} - {*before.purged} | {*after.broken} - {*before.broken}
+            self.last_copies.ask_anew(sorted(news))
 
     def give_way(self, needs: Needs, now: float) -> None:
         """Keeps within the cap, and does nothing else."""
@@ -463,12 +460,14 @@ class Store:
         for version, manifest in wanted.items():
             if version in self._stages.usage.copies and version not in needs.pinned:
                 self._clear_way(manifest, needs, now)
+        if early := self.usage.head_start:
+            self._follow_head_start(early, needs, now)
         pins = needs.pins or [Pin(version, None, (version,)) for version in needs.awaited]
         for pin in chain(pins, self._in_background(background, needs, now)):
             manifests = [wanted[version] for version in pin.versions]
             if all(self._clear_way(manifest, needs, now) for manifest in manifests):
                 lacking = [manifest for manifest in manifests if manifest.version not in self.usage.copies]
-                if lacking and self._setbacks.keys().isdisjoint(pin.versions):
+                if lacking and self._setbacks.keys().isdisjoint(pin.versions) and not self.usage.head_start:
                     self._reserve(pin, [self._attempt(manifest) for manifest in lacking], needs, now)
 
     def _in_background(self, background: Mapping[str, Manifest], needs: Needs, now: float) -> Iterator[Pin]:
@@ -508,24 +507,19 @@ class Store:
         group = {attempt.manifest.version: attempt for attempt in (*attempts, *map(self._attempt, kin))}
         newcomers = self.usage.resuming({version: attempt.needs for version, attempt in group.items()})
         lack = next((attempt.lack for attempt in attempts if attempt.lack), None)
-        if eviction := self.evictor.plan(newcomers, needs, urgent, lack, now):
-            doubtful = self.usage.at_stake(eviction)
-            if unconfirmed := self.last_copies.unconfirmed(doubtful, now):
-                freed = Room()
-                if not self.last_copies.may_be_refused(doubtful):
-                    going = eviction.sparing(self.usage.linked_by(newcomers))
-                    freed = self.evictor.evict_ripe(going, needs, now)
-                for attempt in attempts:
-                    if attempt.lack:
-                        attempt.lack, attempt.freed = attempt.lack.minus(freed), attempt.freed.plus(freed)
-                    if work := self.last_copies.wait_for(unconfirmed, attempt.manifest, now):
-                        self._held_up[work.version] = work
-            elif needs.guided or not (eviction.copies or doubtful):
+        keep_free = self.reserve.bytes if first in needs.wants.guessed and not urgent else 0
+        if eviction := self.evictor.plan(newcomers, needs, urgent, lack, now, keep_free):
+            if self._await_victims(eviction, newcomers, attempts, needs, now):
+                if self._merits_head_start(attempt := attempts[0], newcomers, needs):
+                    attempt.had_head_start = True
+                    copy = Copy(attempt.manifest, now, advanced_at=now)
+                    self._stages.give_head_start(copy, newcomers[copy.version])
+            elif needs.guided or not (eviction.copies or self.usage.at_stake(eviction)):
                 freed = total_of(copy.room for copy in eviction.copies if lack)
                 for attempt in attempts:
                     attempt.lack, attempt.freed = None, attempt.freed.plus(freed)
                 eviction = self.evictor.release(eviction, needs)
-                self.room.review_at = now if eviction.copies else self.room.review_at
+                self.reserve.review_at = now if eviction.copies else self.reserve.review_at
                 self._repairs |= {manifest.version: manifest for manifest in kin}
                 copies = {
                     Copy(group[v].manifest, now, advanced_at=now): room for v, room in newcomers.items()
@@ -560,6 +554,53 @@ class Store:
         else:
             retry_at = now + RETRY_FETCH_S if lack else now
             self._fail(attempts[0].manifest, Reason(Code.NO_DISK_SPACE, message), retry_at)
+
+    def _await_victims(
+        self,
+        eviction: Eviction,
+        newcomers: dict[str, Footprint],
+        attempts: list[_Attempt],
+        needs: Needs,
+        now: float,
+    ) -> bool:
+        """Whether any may not go yet. None goes while the origin could still refuse another."""
+        doubtful, freed = self.usage.at_stake(eviction), Room()
+        if not (unconfirmed := self.last_copies.unconfirmed(doubtful, now)):
+            return False
+        if not self.last_copies.may_be_refused(doubtful, now):
+            freed = self.evictor.evict_ripe(eviction.sparing(self.usage.linked_by(newcomers)), needs, now)
+        for attempt in attempts:
+            if attempt.lack:
+                attempt.lack, attempt.freed = attempt.lack.minus(freed), attempt.freed.plus(freed)
+            if work := self.last_copies.wait_for(unconfirmed, attempt.manifest, now):
+                self._held_up[work.version] = work
+        return True
+
+    def _merits_head_start(self, attempt: _Attempt, newcomers: dict[str, Footprint], needs: Needs) -> bool:
+        """Only a plain download that a start waits for, and only once, since it is lost if it is given up."""
+        usage, version = self.usage, attempt.manifest.version
+        is_plain = [*newcomers] == [version] and not (version in needs.rebuilds or attempt.lack)
+        is_first = not (attempt.had_head_start or copy_folder(version) in usage.leftovers)
+        if not (is_plain and is_first and needs.guided and version in needs.awaited):
+            return False
+        growth = usage.growth(newcomers)
+        return LEAST_HEAD_START * growth < usage.capacity_bytes - usage.used_bytes < growth
+
+    def _follow_head_start(self, copy: Copy, needs: Needs, now: float) -> None:
+        """Evicts its victims, or others if one cannot go. No other copy is reserved meanwhile."""
+        version, is_advancing = copy.version, copy.progress and not copy.progress.reason
+        eviction = self.evictor.plan({}, needs, True, None, now) if version in needs.awaited else None
+        if eviction is None:
+            self._stages.abandon(copy)
+        elif not self._await_victims(eviction, {}, [self._attempt(copy.manifest)], needs, now):
+            self.evictor.evict(eviction, needs)
+            self._stages.give_room()
+            self.reserve.review_at = now
+        elif (work := self._held_up.get(version)) and not needs.awaited.keys() <= self.usage.copies.keys():
+            # Another start may be able to use the free space at once.
+            self._stages.abandon(copy)
+        elif work and work.reason and work.reason.code is Code.STALLED and is_advancing:
+            del self._held_up[version]
 
     def _attempt(self, manifest: Manifest) -> _Attempt:
         attempt = self._attempts.get(manifest.version)

@@ -114,10 +114,7 @@ class Burst:
         for member in gone:
             self._routes.pop(member, None)
         self._receivers = [self.members[name] for name in receivers]
-        unbegun = (
-            name for name, each in receivers.items() if each.roomless and not self.members[name].stripes
-        )
-        self._paused = {*paused, *unbegun}
+        self._paused = {*paused, *(name for name, each in receivers.items() if each.roomless)}
 
     def arrange(self, link_bytes_per_s: float, now: float) -> Effort:
         if self._holder_came:

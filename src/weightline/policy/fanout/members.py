@@ -32,7 +32,7 @@ class Receiver(Data):
     urgent: bool
     work: CopyWork | None = None
     roomless: bool = False
-    """Its fetch cannot begin until a copy has been read elsewhere."""
+    """Its fetch cannot begin, or go on, until a copy has been confirmed to be elsewhere."""
 
 
 @dataclass(slots=True, eq=False)

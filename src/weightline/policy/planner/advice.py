@@ -5,7 +5,7 @@ from math import inf
 
 from weightline.policy.planner.caching.value import Values
 from weightline.policy.planner.index.copies import MANY_COPIES, CopyIndex
-from weightline.policy.planner.index.entities import MachineEntry
+from weightline.policy.planner.index.entities import MachineEntry, Purpose
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL
 from weightline.records.guidance import Wants
 
@@ -60,4 +60,7 @@ class Advisor:
             evict_for_warming=for_warming,
             protect=tuple([version.name for version in host.protected]),
             warmed=tuple(warmed),
+            guessed=tuple(
+                [v.name for v, fetch in host.fetches.items() if fetch.purpose is Purpose.BACKGROUND]
+            ),
         )

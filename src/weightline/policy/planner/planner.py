@@ -359,11 +359,6 @@ class Planner:
         host = self._fleet.by_name.get(machine)
         return [each.name for each in host.fetches if each in host.given] if host and host.given else []
 
-    def origin_is_awaited(self) -> bool:
-        """Whether a start waits for a version that only the origin has."""
-        cold = (version for version in self._index.in_flight if not version.holders)
-        return any(fetch.is_awaited for version in cold for fetch in version.fetches.values())
-
     def is_awaited_on(self, machine: str) -> bool:
         """Whether a start waits for one of its fetches."""
         return bool(self._fleet.awaited & self._fleet.mask([machine]))

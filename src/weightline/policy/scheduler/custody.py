@@ -1,4 +1,4 @@
-"""Which versions' custody needs a look, from what machines report, and whose turn it is at the origin."""
+"""Which versions' custody needs a look, from what machines report."""
 
 from collections import Counter, defaultdict
 from itertools import islice
@@ -44,9 +44,6 @@ class Custodies:
         self._unseen: dict[str, None] = {}
         """The versions that this term has yet to look at. They give way to those with news."""
         self._fresh_until: dict[str, float] = {}
-        self._in_line: dict[str, None] = {}
-        """Sole copies that are to be read at the origin ahead of need. The first has its turn."""
-        self._turn: str | None = None
         self._searched = 0
         """How many holders the present step has looked through."""
         self._led_from_s = self._cache.working_s
@@ -117,12 +114,6 @@ class Custodies:
             self._decide(name)
             if self._searched > HOLDERS_A_STEP:
                 break
-        # A read ahead of need must not slow a fetch that a start is waiting for.
-        turn = next(iter(self._in_line)) if self._in_line and not self._planner.origin_is_awaited() else None
-        if turn != self._turn:
-            changed, self._turn = (self._turn, turn), turn
-            for name in filter(None, changed):
-                self._decide(name)
 
     def commit_kept(self) -> None:
         """Makes leases of the planner's choice of kept copies."""
@@ -144,24 +135,17 @@ class Custodies:
         """A version that is set aside keeps its custodians, as it does while nobody leads."""
         self._due.pop(name, None)
         self._unseen.pop(name, None)
-        if not self._cache.defects.attend(CUSTODY, name, self._hand_over, name):
-            self._in_line.pop(name, None)
+        self._cache.defects.attend(CUSTODY, name, self._hand_over, name)
 
     def _hand_over(self, name: str) -> None:
         cache = self._cache
         old, new = cache.state.custody.get(name), None
-        waits_for_origin = False
         if version := cache.state.holdable(name):
             handover = Handover(cache, self._holders, version)
             if handover.was_just_read:
                 self._fresh_until[name] = cache.working_s + FRESH_READ_S
-            new = handover.decide(name in self._fresh_until, has_turn=name == self._turn)
-            waits_for_origin = handover.waits_for_origin
+            new = handover.decide(name in self._fresh_until)
             self._searched += handover.searched
-        if waits_for_origin:
-            self._in_line[name] = None
-        else:
-            self._in_line.pop(name, None)
         if new != old:
             cache.write(new or Deletion(Custody, name))
 

@@ -352,8 +352,8 @@ class Guide:
         elif work:
             roomless = work.reason is not None and work.reason.cause == "last_copy"
         else:
-            ready_bytes = report.custody.ready_bytes if report and report.custody else None
-            roomless = ready_bytes is not None and ready_bytes < cargo.bytes_of(self._cache.state, copy)
+            room = report.custody if report else None
+            roomless = room is not None and not room.can_begin(cargo.bytes_of(self._cache.state, copy))
         work = work if copy == version else _work_on_share(report, version)
         return Receiver(self._peer(name), self._is_awaited(name, version), work, roomless)
 

@@ -1,9 +1,9 @@
 """The rules of custody for one version: who takes it, who is let go, and who must read.
 
-Custody ends when three others have it, when another custodian has just read its copy, or when the origin has
-been read. A custodian counts only once it has answered the order that made it one, so no two machines can
-rely on each other. The same goes for any other copy, except that beside one or two custodians a look at the
-origin will do.
+A machine that gives up its copy is released at once if another custodian stays, and otherwise on the origin's
+proof. One that drains, or whose version the origin has lost, is released only once another custodian has just
+read its copy. A custodian counts only once it has answered the order that made it one, so no two machines can
+rely on each other.
 """
 
 from collections import Counter, defaultdict
@@ -14,12 +14,10 @@ from zlib import crc32
 from msgspec.structs import replace
 
 from weightline.policy.keepers import keeper_rank
-from weightline.policy.retention import is_to_be_purged
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.custody import CUSTODIANS, Custodian, Custody, CustodyReport, Read
 from weightline.records.leases import Purpose, lease_name
 from weightline.records.machines import Duty
-from weightline.records.names import version_of
 from weightline.records.versions import Archived, Version
 
 MOST_COMPARED = 24
@@ -35,9 +33,9 @@ class Holders(NamedTuple):
     racks: Counter[str]
     """How many machines each has."""
     sparing: defaultdict[str, dict[str, None]]
-    """By version: the machines that will evict it next."""
+    """By version: the machines that are giving it up."""
     pressing: defaultdict[str, dict[str, None]]
-    """By version: those that need to now."""
+    """By version: those that need another holder's word for that."""
 
 
 class Handover:
@@ -46,8 +44,6 @@ class Handover:
     def __init__(self, cache: SchedulerCache, holders: Holders, version: Version) -> None:
         self.searched = 0
         """How many holders it has looked at."""
-        self.waits_for_origin = False
-        """Its last custodians want to be ready to go ahead of need, which takes a read of the origin."""
         self._cache, self._state, self._known, self._version = cache, cache.state, holders, version
         self._name = name = version.name
         self._holders: Collection[str] = self._state.holders.get(name, ())
@@ -70,11 +66,11 @@ class Handover:
 
     @property
     def was_just_read(self) -> bool:
-        """Ahead of need that counts only for what the origin has lost, since a look serves the rest."""
+        """It counts only if somebody needs it, since a look serves the rest."""
         return self._just_read is not None and bool(self._pressing or self._version.origin_broken)
 
-    def decide(self, lately_read: bool, has_turn: bool) -> Custody | None:
-        """`lately_read`: by a custodian. `has_turn`: at the origin."""
+    def decide(self, lately_read: bool) -> Custody | None:
+        """`lately_read`: by a custodian."""
         self._let_go()
         if not self._version.purged:
             self._appoint()
@@ -87,9 +83,6 @@ class Handover:
         proving = [
             name for name in waiting if self._version.purged or not readers or readers == {*waiting} == {name}
         ]
-        if last := list(filter(self._needs_origin_ahead, self._custodians)):
-            self.waits_for_origin = True
-            proving += last * has_turn
         custodians = tuple(self._custodians.values())
         is_sole = len(custodians) == 1 and self._is_alone(custodians[0].machine)
         record = Custody(
@@ -119,12 +112,10 @@ class Handover:
         for name in sorted(self._custodians, key=self._eagerness, reverse=True):
             others = len([other for other in firm if other != name and other in self._custodians])
             is_taking_over = self._custodians[name].read is not None and not self._is_leaving(name)
-            relieved = (
-                self._just_read != name
-                and self._just_read in self._custodians
-                and self._may_be_relieved(name)
-            )
-            if (others >= CUSTODIANS and not is_taking_over) or relieved or self._has_proved(name):
+            is_relieved = name in self._pressing and self._just_read in self._custodians.keys() - {name}
+            is_relieved |= name in self._sparing and bool(others) and not self._needs_a_read(name)
+            has_proved = self._is_leaving(name) and self._is_proved_by(name)
+            if (others >= CUSTODIANS and not is_taking_over) or is_relieved or has_proved:
                 del self._custodians[name]
 
     def _appoint(self) -> None:
@@ -137,9 +128,8 @@ class Handover:
         racks = {self._rack(name) for name in willing}
         if len(willing) < CUSTODIANS:
             self._take(CUSTODIANS - len(willing), counted, self._is_leaving)
-            least = 1 if len(self._holders) <= CUSTODIANS else CUSTODIANS
             unpressed = [name for name in counted if name not in self._pressing]
-            self._take(least - len(unpressed), counted, self._pressing.__contains__)
+            self._take(bool(self._pressing) - len(unpressed), counted, self._pressing.__contains__)
             self._take(
                 1 - len([name for name in counted if not self._drains(name)]), counted, lambda _: False
             )
@@ -178,7 +168,7 @@ class Handover:
             if not (custodians[name].sound or custodians[name].read):
                 self._ask(name, fresh=False)
         # Each of these leaves fewer than three behind, or is a copy of what the origin has lost.
-        needy = [n for n in custodians if self._may_be_relieved(n) and len(set(able) - {n}) < CUSTODIANS]
+        needy = [n for n in custodians if n in self._pressing and len(set(able) - {n}) < CUSTODIANS]
         needy += [
             n
             for n in waiting
@@ -201,30 +191,12 @@ class Handover:
         sound = (name for name, each in self._custodians.items() if each.sound)
         return [name for name in sound if self._answers(name) and not self._drains(name)]
 
-    def _may_be_relieved(self, name: str) -> bool:
-        """Whether one other custodian's read is enough. Many holders keep three unless there is need."""
-        is_rare = len(self._holders) <= CUSTODIANS and not self._version.origin_broken
-        return name in self._pressing or (name in self._sparing and is_rare)
-
-    def _has_proved(self, name: str) -> bool:
-        """Ahead of need it stays in custody while others' marks rest on it. Its read counts all the same."""
-        return self._is_proved_by(name) and (name in self._pressing or self._is_alone(name))
+    def _needs_a_read(self, name: str) -> bool:
+        """Whether a look at the origin cannot stand in for another custodian's read."""
+        return self._version.origin_broken or self._drains(name)
 
     def _is_proved_by(self, name: str) -> bool:
         return name in self._known.reports and self._name in self._known.reports[name].proved
-
-    def _needs_origin_ahead(self, name: str) -> bool:
-        if name not in self._sparing or name in self._pressing or self._version.origin_broken:
-            return False
-        is_last = self._is_alone(name) or (len(self._custodians) == 1 and len(self._holders) <= CUSTODIANS)
-        return self._answers(name) and not self._is_proved_by(name) and (is_last or self._all_leave())
-
-    def _all_leave(self) -> bool:
-        """As after a roll. Three stay in custody and share one read, unless a purge will spare them that."""
-        if not len(self._sparing) >= len(self._holders) > CUSTODIANS:
-            return False
-        whole = self._state.versions.get(version_of(self._name))
-        return whole is not None and not (whole.purged or is_to_be_purged(self._state, whole))
 
     def _is_alone(self, name: str) -> bool:
         return not any(

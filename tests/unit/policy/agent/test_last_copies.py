@@ -226,8 +226,8 @@ def test_leftovers_that_wait_are_reported_with_their_shared_file_once(asked, res
     assert asked and scene.agent.disk.used_bytes() <= scene.report.used_bytes < 760 * MB
 
 
-@pytest.mark.parametrize(("first", "ended"), [("old:1", ["newer:1"]), ("newer:1", [])])
-def test_a_read_that_no_eviction_needs_ends_unless_its_copy_is_next_in_line(scene, asked, first, ended):
+@pytest.mark.parametrize(("first", "ended"), [("old:1", ["newer:1"]), ("newer:1", ["old:1"])])
+def test_a_read_that_no_eviction_needs_ends(scene, asked, first, ended):
     scene.queue(WANTED)
     for version in ("old:1", "newer:1"):
         scene.agent.tell(events.Confirming(version))
@@ -305,7 +305,7 @@ def test_no_start_is_refused_for_a_loss_that_was_found_before_it_came(asked, is_
     for lost in (("old",), () if is_repaired else ("old",)):
         start = scene.queue(WANTED)
         pass_time(scene, 1)
-        assert scene.phase(start) is Phase.WAITING
+        assert scene.phase(start) is Phase.FETCHING and scene.inventory == ("old:1",)
         answer(scene, "old:1", lost=lost)
         assert scene.phase(start) is (Phase.REJECTED if lost else Phase.PINNED)
         scene.drop(start)
@@ -348,7 +348,7 @@ def test_the_origin_is_not_late_while_a_controller_keeps_its_question_back(asked
     scene.queue(WANTED)
     for _ in range(4):
         pass_time(scene, 1)
-        assert not scene.report.work
+        assert not any(work.reason for work in scene.report.work)
         scene.agent.tell(events.Confirming("old:1", awaits_controller=True))
     pass_time(scene, 2)
     assert [work.reason.code for work in scene.report.work] == [Code.ORIGIN_UNAVAILABLE]

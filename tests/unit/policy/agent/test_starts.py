@@ -227,5 +227,3 @@ def test_a_running_server_is_reported_as_preemptible_only_while_its_orders_say_s
         scene.change(start, spec=replace(scene.starts[start].spec, preemptible=preemptible))
         scene.wait(1)
         assert scene.holding(start).spec.preemptible == preemptible
-        # A machine keeps room ready for as long as a start could come.
-        assert scene.agent.state.store.leases.expects_starts == preemptible

@@ -8,8 +8,6 @@ from tests.support.policy.reloading import ReloadingFleet
 from tests.support.policy.scheduling import TICK_S, holding, manifest
 from weightline.etcd.lasting import Lasting
 from weightline.etcd.reconciling import reconcile
-from weightline.policy.agent.leases import Leases
-from weightline.policy.orders import orders_for
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
 from weightline.records.manifests import MANIFEST_FORMAT, Manifest
@@ -174,17 +172,6 @@ def test_a_restore_repeats_no_hook_on_the_backups_word():
     run_until(fleet, lambda: fleet.catalog.starts[name].is_loading)
     (start,) = (each for each in reconcile(fleet.catalog, Lasting(), None, fleet.now) if each.name == name)
     assert (start.reload, start.has_turn, start.reason.cause) == (None, False, "reloading")
-
-
-def test_a_machine_with_no_free_gpu_keeps_room_ready_once_its_server_has_reloaded():
-    fleet, _ = serving(1, 1)
-    leases, expected = Leases(), []
-    for _ in range(2):
-        leases.obey(orders_for(fleet.catalog, fleet.catalog.machines["m0"], 1, fleet.revision), fleet.now)
-        expected.append(leases.expects_starts)
-        change(fleet, version="a:2", reload=True)
-        finish(fleet)
-    assert expected == [False, True]
 
 
 def groups() -> ReloadingFleet:

@@ -1,15 +1,13 @@
-"""The pure rules of places, of comparing rulings, and of turns at the origin."""
+"""The pure rules of places, and of comparing rulings."""
 
 from random import Random
 
 import pytest
 
 from weightline.policy.sites.places import check_places, may_hold
-from weightline.policy.sites.proofs import TURN_S, Turns, seniors
 from weightline.policy.sites.rulings import TRUSTED, RulingIndex
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
-from weightline.records.proofs import Attempt, Turn
 from weightline.records.reasons import WeightlineError
 from weightline.records.rulings import Ruling
 from weightline.records.sites import Site
@@ -71,41 +69,3 @@ def test_a_comparison_gives_every_missing_ruling_and_few_others():
     assert {each.guests for each in index.unlike(theirs[1].sums("rented"), "rented")} == {("rented",)}
     index.follow(state, map(state.apply, (rulings[7], Deletion(Ruling, "new:1"))))
     assert index.sums() == sums
-
-
-def test_one_reads_while_the_others_wait_and_its_read_counts_no_longer_for_them():
-    turns, ask = Turns(), Attempt("files")
-    assert turns.answer("a", ask, 0) == turns.answer("b", Attempt("other files"), 0) == Turn()
-    turns.answer("a", Attempt("files", progress=5), TURN_S - 1)
-    assert turns.answer("b", ask, TURN_S + 1) == Turn(wait=True, progress=5)
-    turns.answer("a", Attempt("files", counts_s=100), 10)
-    assert turns.answer("c", ask, 70) == Turn(counts_s=40)
-    assert turns.answer("b", Attempt("files", waited_s=105), 111) == Turn(counts_s=0)
-    assert turns.answer("c", ask, 111) == Turn()
-
-
-def test_a_silent_reader_loses_its_turn_and_a_slow_one_gets_one_rival_at_a_time():
-    turns, ask = Turns(), Attempt("files", patience_s=10)
-    assert turns.answer("a", ask, -TURN_S) == Turn()
-    assert [turns.answer("b", ask, second) for second in range(10)] == [Turn()] * 10
-    assert [turns.answer(name, ask, at).wait for name, at in (("c", 9), ("c", 10), ("d", 10))] == [
-        True,
-        False,
-        True,
-    ]
-
-
-def test_damage_voids_an_earlier_read():
-    turns = Turns()
-    turns.answer("b", Attempt("files", counts_s=100), 10)
-    turns.answer("c", Attempt("files", failed=True), 11)
-    assert turns.answer("a", Attempt("files", waited_s=12), 12) == Turn()
-
-
-def test_sites_rely_on_each_other_in_one_order_for_a_version_and_all_its_parts():
-    names = [f"s{number}" for number in range(20)]
-    above = {name: seniors(Site(name), "m:1", names) for name in names}
-    assert sorted(map(len, above.values())) == list(range(20))
-    assert all(set(above[senior]) < set(above[name]) for name in names for senior in above[name])
-    assert all(seniors(Site(name), "m:1~3", names[::-1]) == above[name] for name in names)
-    assert len(seniors(Site("s0", guest=True), "m:1", names[1:])) == 19

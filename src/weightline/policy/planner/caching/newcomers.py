@@ -45,7 +45,7 @@ class Newcomers:
 
     def _fetch_one(self, host: MachineEntry, versions: list[VersionState], now: float) -> bool:
         """Returns False once there is nothing more to give it."""
-        warmer, free_bytes = self._warmer, host.free_bytes()
+        warmer, free_bytes = self._warmer, host.free_bytes() - host.reserve_bytes
         for version in sorted(versions, key=lambda version: -self._chance(version, now)):
             if (
                 version.room_bytes <= free_bytes

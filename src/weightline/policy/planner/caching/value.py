@@ -74,20 +74,21 @@ class Values:
         now: float,
         forced: bool,
         spared: Spared = NONE_SPARED,
+        keep_free: int = 0,
     ) -> list[VersionState] | None:
         """What a fetch that no start waits for should evict, or None if it would not fit."""
-        if version.room_bytes <= host.free_bytes():
+        if version.room_bytes + keep_free <= host.free_bytes():
             return []
         base = next((base for base, _ in version.bases() if base in host.held), None)
         order = sorted(self.evictable(host, now, forced, spared), key=lambda other: other is base)
-        return host.first_to_evict(order, version)
+        return host.first_to_evict(order, version, keep_free)
 
     def evictable(
         self, host: MachineEntry, now: float, forced: bool, spared: Spared = NONE_SPARED
     ) -> list[VersionState]:
         """Its idle copies. The least started for each copy that their version has come first.
 
-        Those in custody come last, since each would cost a read.
+        Those in custody come last, since each would cost a check.
         """
         kept = {*host.live, *host.protected, *(() if forced else self.asked)}
         idle = [other for other in host.held if other not in kept and not spared.get(other, 0) & host.bit]

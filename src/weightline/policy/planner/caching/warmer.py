@@ -116,9 +116,12 @@ class Warmer:
         others = shun(others, version.of_other_ranks)
         for relative, _ in (*version.bases(), *index.shared_files.relatives(version)):
             others = prefer(others, relative.holders)
-        others = shun(shun(others, self._fleet.unready(version)), self._fleet.unready(version, "plain"))
+        others = shun(others, self._fleet.unready(version))
         for host in index.some_of(others):
-            if (victims := self.values.disk_victims(host, version, now, asked, spared)) is not None:
+            keep_free = host.reserve_bytes if why is Purpose.BACKGROUND else 0
+            if (
+                victims := self.values.disk_victims(host, version, now, asked, spared, keep_free)
+            ) is not None:
                 offers.append((self.values.loss(host, version, victims, now), host, victims))
         if not offers or (best := min(offers, key=itemgetter(0)))[0] > worth:
             return None

@@ -283,7 +283,6 @@ class CopyIndex:
             self.dirty_versions |= dict.fromkeys(host.fetches)
         if (custody := report.custody) != last.custody:
             self.fleet.set_room(host, "ready", custody.ready_bytes if custody else None)
-            self.fleet.set_room(host, "plain", custody.plain_bytes if custody else None)
             self.fleet.set_room(host, "shared", custody.shared_bytes if custody else None)
         if report.read_bytes_per_s not in (0.0, last.read_bytes_per_s):
             mattered = self.rates.reads_matter

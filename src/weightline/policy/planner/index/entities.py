@@ -117,18 +117,24 @@ class MachineEntry:
         """How many more starts of the version its GPUs have room for."""
         return (self.level or 0) // version.gpus
 
+    @property
+    def reserve_bytes(self) -> int:
+        return self.report.custody.reserve_bytes if self.report.custody else 0
+
     def free_bytes(self) -> int:
         # The sum counts shared files twice; the report counts them once, but logs too.
         stored = sum([version.room_bytes for version in self.held])
         return self.spec.disk_bytes - min(stored, self.report.used_bytes or stored)
 
-    def first_to_evict(self, order: list[VersionState], wanted: VersionState) -> list[VersionState] | None:
+    def first_to_evict(
+        self, order: list[VersionState], wanted: VersionState, keep_free: int = 0
+    ) -> list[VersionState] | None:
         """The first copies in this order that make room for `wanted`, or None if all of them would not.
 
         A shared file is freed only with the last copy that has it, and not at all if `wanted` has it too.
         """
         stored = room_for(self.held)
-        lack = room_for({*self.held, wanted}) - self.spec.disk_bytes
+        lack = room_for({*self.held, wanted}) + keep_free - self.spec.disk_bytes
         lack -= stored - min(stored, self.report.used_bytes or stored)
         links = Counter(digest for version in {*self.held, wanted} for digest in version.needs().shared)
         victims = []

@@ -15,7 +15,7 @@ from weightline.records.starts import StartSpec
 Trait = tuple[str | int | None, ...]
 Versions = tuple[VersionState, ...]
 """The versions that one start pins."""
-RoomKind = Literal["ready", "plain", "shared"]
+RoomKind = Literal["ready", "shared"]
 
 SCARCE_IDLE_SHARE = 0.14
 """With a smaller share of the machines idle, large replicas may soon find none."""
@@ -89,7 +89,7 @@ class Fleet:
         self._cramped: dict[Versions, Mask] = {}
         self._disk_digits = 0
         self._rooms: dict[tuple[str, MachineEntry], int] = {}
-        """What machines report as `ready_bytes`, `plain_bytes` and `shared_bytes`."""
+        """What machines report as `ready_bytes` and `shared_bytes`."""
         self._uncounted: dict[MachineEntry, None] = {}
 
     @property

@@ -177,9 +177,6 @@ class Placer:
         kinds: tuple[RoomKind, ...] = ("ready",)
         if fetch.roomless is Code.ORIGIN_UNAVAILABLE:
             kinds = "shared", "ready"
-        elif not fleet.unready(version, "shared") & fetch.host.bit:
-            # It needs no origin here, and nobody may know yet that that is away.
-            kinds = ("plain",)
         begun = _begun(version)
         for kind in kinds:
             lacking = without(fleet.unready(version, kind), begun)

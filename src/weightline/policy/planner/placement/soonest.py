@@ -117,10 +117,10 @@ class SoonestReady:
             share = shared / version.bytes
             seconds = fetch_s * (1 - share) + read_s * share
             yield seconds, clear & other.holders, f"holds {share:.0%} of it in {other.name}"
-        if roomy := shun(without(clear, fleet.unready(version)), fleet.unready(version, "plain")):
+        if roomy := without(clear, fleet.unready(version)):
             yield fetch_s, roomy, "fits best; no machine with free GPUs has a copy ready"
         else:
-            why = "fits best, although a last copy must be read before it can make room"
+            why = "fits best, although a last copy must be checked before it has all the room"
             yield 2 * fetch_s, shun(clear, fleet.unready(version, "shared")), why
         if not (clear or holders or arriving):
             yield 2 * fetch_s, shun(candidates, version.slow), "has room, although its link is busy or slow"
