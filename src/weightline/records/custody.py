@@ -109,7 +109,7 @@ class CustodyReport(Data):
     shared_bytes: int | None = None
     """The room that it can have without the origin, if need be after reads by other holders."""
     reserve_bytes: int = 0
-    """The room that it keeps for the next fetch."""
+    """The part of its reserve that must be free space."""
 
     def can_begin(self, size: int) -> bool:
         """Whether a fetch of that size would begin at once: it has all its room, or most of the reserve."""

@@ -426,7 +426,7 @@ class CopyView(View):
     kept: bool = False
     """Whether it stays because of `warm` with `keep`."""
     custody: bool = False
-    """The fleet relies on it, so it goes only after a read of another copy or of the origin."""
+    """The fleet relies on it, so it goes only once its bytes are confirmed to be elsewhere."""
     evictable: bool = False
     """It has no lease, and goes at once when its room is needed."""
     part: int | None = None

@@ -10,6 +10,8 @@ from typing import NamedTuple
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.transfer.files import ArrivingFile
 
+_HUGE_BYTES = 2 * 1024 * 1024
+
 
 def cut(manifest: Manifest, count: int) -> dict[str, list[int]]:
     """For each file, the first chunk of each stripe and then the end. Every machine cuts alike.
@@ -55,16 +57,21 @@ class Allowance:
     def __init__(self, left_bytes: float = math.inf) -> None:
         self.left_bytes = left_bytes
         self._granted: set[tuple[ArrivingFile, int]] = set()
-        """A piece that is given back may have been written in part, so it keeps its room."""
+        """Files, each with the offset of a huge page. A piece that is given back keeps its room."""
         self._lock = threading.Lock()
 
     def grants(self, piece: Piece) -> bool:
+        """A write may take every huge page that it touches."""
+        if self.left_bytes == math.inf:
+            return True
+        file, start = piece.file, piece.chunk * piece.file.entry.chunk_bytes
+        touched = range(start - start % _HUGE_BYTES, start + piece.size, _HUGE_BYTES)
         with self._lock:
-            if self.left_bytes < math.inf and (piece.file, piece.chunk) not in self._granted:
-                if piece.size > self.left_bytes:
-                    return False
-                self.left_bytes -= piece.size
-                self._granted.add((piece.file, piece.chunk))
+            new = {(file, at) for at in touched} - self._granted
+            if (size := sum(min(_HUGE_BYTES, file.entry.bytes - at) for _, at in new)) > self.left_bytes:
+                return False
+            self.left_bytes -= size
+            self._granted |= new
             return True
 
     def lift(self) -> None:

@@ -18,27 +18,53 @@ MB = 10**6
 OURS = PlannerSettings()
 
 
-def full_disks(holders, *events, disk_bytes_per_s=20 * MB):
+def full_disks(holders, *events, disk_bytes_per_s=20 * MB, evidence="read"):
     """Each machine has room for one version, and holds old:1. A fetch takes 10 s, and a read 5 s."""
-    fleet = Fleet(holders, 1, 8, 120 * MB, 10 * MB, 100 * MB, None, disk_bytes_per_s, page_cache_bytes=10**9)
+    fleet = Fleet(
+        holders,
+        1,
+        8,
+        120 * MB,
+        10 * MB,
+        100 * MB,
+        None,
+        disk_bytes_per_s,
+        page_cache_bytes=10**9,
+        origin_evidence=evidence,
+    )
     models = tuple(make_model(name, 100 * MB, 8, Random(name), warm=0) for name in ("old:1", "new:1"))
     preload = tuple(Preload(index, ("old:1",)) for index in range(holders))
     return Workload("full", fleet, models, events, preload=preload)
 
 
-@pytest.mark.parametrize(("holders", "wait_s", "proofs"), [(1, 20.7, 1), (2, 15.4, 0), (5, 10.4, 0)])
-def test_a_fetch_waits_for_the_read_that_lets_its_victim_go(holders, wait_s, proofs):
-    workload = full_disks(holders, StartEvent(1, "new:1", 1, 5))
+@pytest.mark.parametrize(
+    ("holders", "evidence", "wait_s", "reads"),
+    [
+        (1, "read", 20.7, 1),
+        (1, "hash", 10.4, 0),
+        (1, "look", 10.4, 0),
+        (2, "read", 10.4, 0),
+        (5, "read", 10.4, 0),
+    ],
+)
+def test_a_fetch_waits_only_for_a_whole_read_of_its_victim(holders, evidence, wait_s, reads):
+    workload = full_disks(holders, StartEvent(1, "new:1", 1, 5), evidence=evidence)
     result = simulate(workload, OURS)
     assert result.summary.wait_max_s == pytest.approx(wait_s, abs=0.3)
-    assert result.proof_bytes == pytest.approx(proofs * 100 * MB, abs=MB)
+    assert result.proof_bytes == pytest.approx(reads * 100 * MB, abs=MB)
     assert simulate(workload, Baseline()).summary.wait_max_s == pytest.approx(10.4, abs=0.1)
 
 
-def test_after_a_quiet_spell_that_read_has_been_made_ahead():
-    result = simulate(full_disks(1, StartEvent(60, "new:1", 1, 5)), OURS)
+def test_after_a_quiet_spell_the_reserve_has_been_made_and_paid_for():
+    workload = full_disks(1, StartEvent(60, "new:1", 1, 5))
+    models = [make_model(f"old:{n}", 100 * MB, 8, Random(n), warm=0) for n in range(12)]
+    preload = (Preload(0, tuple(model.version for model in models)),)
+    fleet = replace(workload.fleet, disk_bytes=1250 * MB)
+    result = simulate(
+        replace(workload, fleet=fleet, models=(*models, workload.models[1]), preload=preload), OURS
+    )
     assert result.summary.wait_max_s == pytest.approx(10.4, abs=0.1)
-    assert result.summary.origin_bytes == pytest.approx(200 * MB, abs=MB)
+    assert result.summary.origin_bytes >= 199 * MB
 
 
 def test_a_rivals_long_fetch_is_not_taken_for_a_stalled_one():

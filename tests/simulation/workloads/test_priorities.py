@@ -1,6 +1,5 @@
 """Preemption in the simulator."""
 
-import pytest
 from msgspec.structs import replace
 
 from weightline.lab.simulator import simulate
@@ -14,7 +13,6 @@ def test_a_cold_burst_onto_preemptible_work_waits_little_more_than_its_fetch():
     assert summary.wait_p99_s <= 1.15 * summary.floor_s
 
 
-@pytest.mark.xfail(strict=True, reason="nearly every victim is in custody, which ends only during the burst")
 def test_it_does_so_on_a_small_fleet_too():
     summary = simulate(generate("preempting-burst", 1, machines=22), PlannerSettings()).summary
     assert summary.wait_p99_s <= 1.15 * summary.floor_s

@@ -390,7 +390,7 @@ class World(Cluster):
             has_only_large = all(
                 2 * self.models[each].bytes > store.usage.capacity_bytes for each in node.held
             )
-            is_met = free_bytes >= store.reserve.bytes > 0 or store.reserve.ready_bytes is None
+            is_met = free_bytes >= store.usage.capacity_bytes // 10 or store.reserve.ready_bytes is None
             assert is_met or has_only_large, f"{name} has no reserve"
         asked = len(self.origin_reads) + len(self.origin_looks)
         self.run(40)

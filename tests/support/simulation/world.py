@@ -261,11 +261,9 @@ class World:
         return True
 
     def _knows_its_leases(self, machine: Machine) -> bool:
-        """And whether each of its copies is in custody, marked, or next to go."""
-        told, spare = machine.agent.state.store.leases.orders, machine.agent.state.store.last_copies.spare
-        settled = {*told.held, *told.evictable, *spare} >= {
-            *self.referee.state.inventories[machine.name].versions
-        }
+        """And whether each of its copies is in custody or marked."""
+        told = machine.agent.state.store.leases.orders
+        settled = {*told.held, *told.evictable} >= {*self.referee.state.inventories[machine.name].versions}
         return settled and told == custody_for(self.referee.state, machine.name, 1, told.room_bytes)
 
     async def _until(self, goal: str, reached: Callable[[], bool]) -> None:

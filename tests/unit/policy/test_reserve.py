@@ -73,15 +73,18 @@ def test_marked_copies_count_only_if_they_make_room_for_any_version(largest_mb, 
 )
 def test_a_last_copy_goes_last_unless_it_is_retired_or_has_long_been_idle(it_is, victim):
     models = (manifest_of(f"{name}:1", **{name: 470 * MB}) for name in ("old", "other"))
-    cluster = Cluster(4, *models, manifest_of("huge:1", huge=900 * MB), cap_bytes=1100 * MB)
+    cluster = Cluster(
+        4, *models, manifest_of("huge:1", huge=900 * MB), manifest_of("tiny:1", tiny=MB), cap_bytes=1100 * MB
+    )
     cluster.cache("old:1", "m0")
     cluster.now += LAST_COPIES_WAIT_S * (it_is == "idle")
     if it_is == "retired":
         cluster.submit(commands.RetireVersion("old:1"))
     cluster.cache("other:1", "m1", "m2", "m3", "m0")
+    cluster.cache("tiny:1", "m0")
     cluster.nodes["m0"].agent.tell(events.CapChanged(1000 * MB))
     cluster.run(10)
-    assert cluster.nodes["m0"].held == {"old:1", "other:1"} - {victim}
+    assert cluster.nodes["m0"].held == {"old:1", "other:1", "tiny:1"} - {victim}
 
 
 @pytest.mark.parametrize("why", ["warmed", "kept", "pinned", "lost", "cordoned", "origin away"])
@@ -116,8 +119,9 @@ def test_an_origin_that_is_away_is_asked_at_a_limited_pace_and_the_reserve_follo
 
 
 def test_a_copy_that_takes_most_of_the_disk_goes_only_for_a_start():
-    cluster = Cluster(1, manifest_of("huge:1", huge=950 * MB))
+    cluster = Cluster(1, manifest_of("huge:1", huge=950 * MB), manifest_of("tiny:1", tiny=MB))
     cluster.cache("huge:1", "m0")
+    cluster.cache("tiny:1", "m0")
     cluster.run(60)
     assert cluster.holders("huge:1") and not cluster.origin_reads
 
@@ -217,3 +221,15 @@ def test_a_proof_counts_only_for_the_eviction_that_asked_for_it():
     cluster.origin_reads.clear()
     cluster.cache("new:1", "m0")
     assert ("m0", SOLE[0]) in cluster.origin_reads
+
+
+def test_a_proof_that_has_lapsed_while_the_catalog_was_away_is_made_anew():
+    cluster = Cluster(1, manifest_of("huge:1", huge=900 * MB), manifest_of("new:1", new=600 * MB))
+    cluster.cache("huge:1", "m0")
+    silence_origin(cluster)
+    cluster.start("new:1", "m0")
+    cluster.run(0.5)
+    del cluster.answer
+    cluster.catalog_is_away = True
+    cluster.run(12)
+    assert cluster.origin_reads == [("m0", "huge:1")] * 2 and not cluster.origin_looks

@@ -512,7 +512,7 @@ class SimulatedCluster:
             self._scheduler.hear(
                 Inventory(machine.name, 1, next(self._sequence), versions, ""), self._clock.now
             )
-        self.violations += store.usage.used_bytes > store.usage.capacity_bytes
+        self.violations += store.usage.used_bytes - store.usage.short_bytes > store.usage.capacity_bytes
         self.violations += any(not store.listed(version) for version in machine.pinned)
         failures, store.failures = store.failures, {}
         for replica in self._replicas_on[machine.name].values() if machine.awaited else ():

@@ -366,7 +366,7 @@ class SimulatedMachine:
             0,
             work=tuple(work),
             resident=memory.resident(now) if world.reports_memory else (),
-            used_bytes=self.store.usage.used_bytes,
+            used_bytes=self.store.usage.used_bytes - self.store.usage.short_bytes,
             read_bytes_per_s=world.fleet.disk_bytes_per_s or 0.0,
             custody=self._custody_report() if world.verifies else None,
         )

@@ -43,7 +43,7 @@ class _Wait:
     goes_well: bool = True
     looked: bool = False
     proved: bool = False
-    """While other victims are awaited, a look renews that."""
+    """A look renews that only while the origin is being asked about another victim of the same eviction."""
 
 
 @dataclass(slots=True)
@@ -256,6 +256,8 @@ class LastCopies:
         if waiting:
             self._renewed.update(self._waits.keys() & doubtful.keys(), waiting)
         out = sum(now < c.asked_at + OVERDUE_S and c.answered_at == inf for c in self._checks.values())
+        unanswered = [v for v in waiting if not (v in self._checks and self._checks[v].confirmed)]
+        unanswered = [v for v in unanswered if v in self._checks or v not in self._waits][:2]
         for version in waiting:
             wait, check = self._waits.setdefault(version, _Wait(now)), self._checks.get(version)
             if check and check.confirmed and check.is_proof:
@@ -265,7 +267,8 @@ class LastCopies:
             )
             is_late = now >= wait.since + OVERDUE_S or bool(check and check.problem(now))
             wait.goes_well = not (needs_custodian or is_late)
-            only_look = wait.proved or (not alone and self._expects_a_look_to_do(version, wait, now))
+            renews = wait.proved and not ahead and any(other != version for other in unanswered)
+            only_look = renews or (not alone and self._expects_a_look_to_do(version, wait, now))
             asked = ConfirmElsewhere(version, doubtful[version], ahead, only_look, alone)
             if check and check.confirmed and not (only_look or check.is_proof):
                 del self._checks[version]
@@ -277,7 +280,7 @@ class LastCopies:
             if check is None or (now >= check.answered_at + RETRY_S and not check.confirmed):
                 out += 1
                 earlier = (check.news, check.furthest) if check else (None, (0, 0))
-                self._checks[version] = _Check(asked, now, wait.proved or not only_look, *earlier)
+                self._checks[version] = _Check(asked, now, renews or not only_look, *earlier)
                 self._actions_due.add(asked)
         return waiting
 

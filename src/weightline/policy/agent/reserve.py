@@ -34,6 +34,7 @@ class Reserve:
         self._leases = leases
         self._last_copies = last_copies
         self._evictor = evictor
+        self._counts_marked = False
         self._going = Eviction([], [])
         self._began_at = self._rests_until = inf
 
@@ -51,37 +52,46 @@ class Reserve:
             self._evict(usage, needs, now)
 
     def _measure(self, usage: DiskUsage, unleased: list[Copy], kept: Collection[str], now: float) -> None:
+        """Marked copies count only as far as they bring the room up to the largest version.
+
+        A fetch that needs further victims may use only free space until all have passed their checks.
+        """
         leases, late = self._leases, set(self._last_copies.late(now))
-        self.bytes = int(min(RESERVE_SHARE * usage.capacity_bytes, leases.largest_bytes))
+        most_bytes, free_bytes = (
+            int(RESERVE_SHARE * usage.capacity_bytes),
+            usage.capacity_bytes - usage.used_bytes,
+        )
+        marked_bytes = _spare_bytes(
+            usage, unleased, kept, lambda v: leases.is_evictable(v, now), leases.largest_bytes
+        )
+        self.bytes = int(max(0, min(most_bytes, leases.largest_bytes - marked_bytes)))
+        self._counts_marked = self.bytes < most_bytes
         for version, copy in usage.copies.items():
             copy.in_custody = version in leases.custody
         largest = leases.orders.room_bytes
-        ready = _room(usage, unleased, kept, lambda v: leases.is_covered(v, now), largest)
-        shared = _room(usage, unleased, kept, lambda v: leases.has_other_holder(v) and v not in late, largest)
-        self.ready_bytes, self.shared_bytes = (size if size < largest else None for size in (ready, shared))
+
+        def room(may_go: Callable[[str], bool]) -> int | None:
+            size = free_bytes + _spare_bytes(usage, unleased, kept, may_go, largest - free_bytes)
+            return max(0, size) if size < largest else None
+
+        self.ready_bytes = room(lambda version: leases.is_covered(version, now))
+        self.shared_bytes = room(lambda version: leases.has_other_holder(version) and version not in late)
 
     def _begin_round(
         self, usage: DiskUsage, needs: Needs, unleased: list[Copy], kept: Collection[str], now: float
     ) -> None:
-        """Marked copies count only where the reserve holds any version.
-
-        A larger fetch needs further victims, and may use only free space until all have passed their checks.
-        """
-        leases, room = self._leases, usage.capacity_bytes - usage.used_bytes
-        if room >= self.bytes:
+        if (lack := self.bytes - (usage.capacity_bytes - usage.used_bytes)) <= 0 or not self.bytes:
             return
-        with_marked = _room(
-            usage, unleased, kept, lambda v: leases.is_evictable(v, now), leases.largest_bytes
+        if self._counts_marked:
+            unleased = [c for c in unleased if c.precious and not self._leases.is_evictable(c.version, now)]
+            kept = {*kept, *(name for name in usage.leftovers if not usage.is_precious(name))}
+        # The copy that was used last is the likeliest to be started, or to be the next delta's base.
+        latest = max(
+            (c for c in usage.copies.values() if not c.is_delta), key=lambda c: c.used_at, default=None
         )
-        if with_marked >= leases.largest_bytes:
-            return
-        if self.bytes >= leases.largest_bytes:
-            room, unleased = with_marked, [c for c in unleased if c.precious]
-            unleased = [copy for copy in unleased if not leases.is_evictable(copy.version, now)]
-            kept = usage.leftovers.keys() - set(filter(usage.is_precious, usage.leftovers)) | {*kept}
-        able = [copy for copy in unleased if self._may_choose(copy, usage, needs)]
+        able = [copy for copy in unleased if copy is not latest and self._may_choose(copy, usage, needs)]
         victims = self._last_copies.order(able, now, ahead=True)
-        if plan := usage.plan_eviction({}, victims, kept, Room(self.bytes - room)):
+        if plan := usage.plan_eviction({}, victims, kept, Room(lack)):
             self.refill_at = max(self._rests_until, *(copy.used_at + SETTLED_S for copy in plan.copies), now)
             if now >= self.refill_at:
                 self._going, self._began_at = plan, now
@@ -114,12 +124,12 @@ class Reserve:
             self.review_at = now
 
 
-def _room(
+def _spare_bytes(
     usage: DiskUsage, copies: list[Copy], kept: Collection[str], may_go: Callable[[str], bool], enough: float
 ) -> int:
-    """The free space, with that of the leftovers and copies that are worthless or may go."""
+    """What the leftovers and copies take that are worthless or may go. It stops counting at `enough`."""
     names = (name for name in usage.leftovers if name not in kept)
     spare = (name for name in names if not usage.is_precious(name) or may_go(version_in(name)))
-    room = usage.capacity_bytes - usage.used_bytes + sum(usage.leftovers[name].bytes for name in spare)
+    size = sum(usage.leftovers[name].bytes for name in spare)
     going = (copy for copy in copies if not copy.precious or may_go(copy.version))
-    return max(0, room + (usage.freed_by(going, enough - room) if room < enough else 0))
+    return size + (usage.freed_by(going, enough - size) if size < enough else 0)
