@@ -387,11 +387,11 @@ class World(Cluster):
         for name, node in self.nodes.items():
             store = node.agent.state.store
             free_bytes = store.usage.capacity_bytes - store.usage.used_bytes
-            has_only_large = all(
-                2 * self.models[each].bytes > store.usage.capacity_bytes for each in node.held
-            )
+            earlier = sorted(store.listed_copies(), key=lambda copy: copy.used_at)[:-1]
+            small = [copy for copy in earlier if 2 * copy.manifest.bytes <= store.usage.capacity_bytes]
+            could_have = free_bytes + store.usage.freed_by(small) >= store.usage.capacity_bytes // 10
             is_met = free_bytes >= store.usage.capacity_bytes // 10 or store.reserve.ready_bytes is None
-            assert is_met or has_only_large, f"{name} has no reserve"
+            assert is_met or not could_have, f"{name} has no reserve"
         asked = len(self.origin_reads) + len(self.origin_looks)
         self.run(40)
         assert len(self.origin_reads) + len(self.origin_looks) == asked, "an idle site asks the origin"

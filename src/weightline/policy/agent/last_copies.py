@@ -266,7 +266,7 @@ class LastCopies:
                 version, doubtful[version], now - wait.since
             )
             is_late = now >= wait.since + OVERDUE_S or bool(check and check.problem(now))
-            wait.goes_well = not (needs_custodian or is_late)
+            wait.goes_well &= not (needs_custodian or is_late)
             renews = wait.proved and not ahead and any(other != version for other in unanswered)
             only_look = renews or (not alone and self._expects_a_look_to_do(version, wait, now))
             asked = ConfirmElsewhere(version, doubtful[version], ahead, only_look, alone)
