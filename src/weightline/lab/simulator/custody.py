@@ -135,7 +135,7 @@ class Proofs:
         answer_at = network.evidence_at(version, manifest.bytes, order.only_look or not is_needed)
         done = partial(self._done, order, manifest, is_needed)
         flow = self._open[version] = Flow(
-            self._machine, version, manifest.bytes * (answer_at is None), done, True
+            self._machine, version, manifest.bytes * (answer_at is None), done, True, order.ahead
         )
         if flow.size and network.reaches_origin:
             network.begin(flow)

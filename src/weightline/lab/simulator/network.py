@@ -31,6 +31,7 @@ class Flow:
     on_done: Callable[["Flow"], None]
     is_proof: bool = False
     """It reads the origin for its machine alone, and stores nothing."""
+    gives_way: bool = False
     copy: str = ""
     """What it fills. For a part's share, that is not `version`."""
     later_bytes: int = 0
@@ -48,8 +49,8 @@ class Flow:
 
     @property
     def weight(self) -> float:
-        """Beside a fetch, a proof keeps only one of its sixteen ranges in flight."""
-        return 1 / 16 if self.is_proof else 1.0
+        """Beside a fetch, a proof for the reserve keeps only one of its sixteen ranges in flight."""
+        return 1e-9 if self.done >= self.room_bytes else 1 / 16 if self.gives_way else 1.0
 
     @property
     def stream(self) -> str:
@@ -219,7 +220,7 @@ class Network:
         if flow.turn >= 0:
             self.settle(flow)
             flow.room_bytes, flow.rate, flow.turn = math.inf, 0.0, flow.turn + 1
-            self._rerate([flow])
+            self._rerate(self._on_machine[flow.machine])
 
     def set_online(self, machine: int, online: bool) -> None:
         (self._offline.discard if online else self._offline.add)(machine)
@@ -324,7 +325,7 @@ class Network:
         if flow.turn >= 0 and turn == flow.turn and flow.room_bytes < flow.size:
             self.settle(flow)
             flow.room_bytes = flow.done
-            self._rerate([flow])
+            self._rerate(self._on_machine[flow.machine])
         elif flow.turn >= 0 and turn in (flow.turn, None):
             self.end(flow)
             flow.on_done(flow)
