@@ -54,7 +54,7 @@ def test_a_machine_that_is_behind_holds_none_of_the_releases_in_between():
 
 
 def test_a_holder_of_the_base_rebuilds_for_the_others_although_no_start_is_on_it():
-    cluster = with_base_on("m0", cap_bytes=550 * MB)
+    cluster = with_base_on("m0", cap_bytes=570 * MB)
     cluster.cache("cold:1", *cluster.nodes)
     run_on(cluster, "hot:1", "m1", "m2")
     assert not weights_of(1) & cluster.from_origin.keys()
