@@ -439,6 +439,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [exclude_of_one_path_drops_its_namesakes](bugs/exclude_of_one_path_drops_its_namesakes.md) | Excluding one file by its path left out its namesakes |
 | [explain_omits_the_read_of_a_victim](bugs/explain_omits_the_read_of_a_victim.md) | `explain` named no cause for a wait on the read of a victim |
 | [exposed_folder_drops_writes](bugs/exposed_folder_drops_writes.md) | What a server wrote in an exposed `HOME` vanished |
+| [failed_backup_holds_up_compaction](bugs/failed_backup_holds_up_compaction.md) | A backup that the origin refused could go on holding up compaction |
 | [failed_group_still_serves](bugs/failed_group_still_serves.md) | A group was `failed` while its rank 0 still answered |
 | [failed_hub_download_is_saved](bugs/failed_hub_download_is_saved.md) | A Hugging Face download that had failed was saved |
 | [failed_launch_gives_gpus_to_a_lower_priority](bugs/failed_launch_gives_gpus_to_a_lower_priority.md) | One failed launch gave a deployment's GPUs to a lower priority |
@@ -594,7 +595,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [last_delta_is_evicted_after_a_known_loss](bugs/last_delta_is_evicted_after_a_known_loss.md) | The delta that was all that was left of a version was evicted |
 | [last_sound_copy_goes_unread](bugs/last_sound_copy_goes_unread.md) | The last sound copy went on the word of one rotten custodian |
 | [late_call_undoes_another_clients](bugs/late_call_undoes_another_clients.md) | A call that one process had given up could undo another's |
+| [late_copy_passes_a_digest_check](bugs/late_copy_passes_a_digest_check.md) | A late copy of a refused start could run, if the start stated a digest |
 | [late_machine_lets_a_team_pass_its_quota](bugs/late_machine_lets_a_team_pass_its_quota.md) | After a restore, a late machine let a team pass its quota |
+| [late_machine_loses_its_cordon](bugs/late_machine_loses_its_cordon.md) | A machine that the backup lacked lost its cordon if it reported late |
 | [late_member_is_listed_without_the_adapter](bugs/late_member_is_listed_without_the_adapter.md) | A group was listed with an adapter that a late member never got |
 | [late_namesake_gets_the_deleted_ones_adapter](bugs/late_namesake_gets_the_deleted_ones_adapter.md) | A deployment whose machine reported late loaded its deleted namesake's adapter |
 | [late_origin_brings_no_cordons](bugs/late_origin_brings_no_cordons.md) | A restore while the origin was away lost the cordons, and cut a deleted deployment's drain short |
@@ -935,6 +938,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [roll_to_a_lost_version_stops_replicas_for_ever](bugs/roll_to_a_lost_version_stops_replicas_for_ever.md) | A roll to a lost version kept restarting good replicas |
 | [roll_to_groups_misses_the_stops_that_make_room](bugs/roll_to_groups_misses_the_stops_that_make_room.md) | A roll to groups missed the stops that would have made room |
 | [roll_trades_a_sound_gpu_for_a_broken_machine](bugs/roll_trades_a_sound_gpu_for_a_broken_machine.md) | A roll gave up a sound GPU for room on a broken machine |
+| [rollback_after_an_upgrade_fixes_the_gpus](bugs/rollback_after_an_upgrade_fixes_the_gpus.md) | A rollback to a release that 0.8.0 had left fixed its counts of GPUs and machines |
 | [rollback_forgets_that_gpus_were_given](bugs/rollback_forgets_that_gpus_were_given.md) | A rollback forgot that GPUs had been given |
 | [rollback_reaches_another_teams_version](bugs/rollback_reaches_another_teams_version.md) | A team's `rollback` started another team's version |
 | [rollback_skips_the_release_that_served](bugs/rollback_skips_the_release_that_served.md) | `rollback` went back two releases if the deployment was short of its count |
@@ -1066,6 +1070,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [stop_by_version_misses_a_lost_server](bugs/stop_by_version_misses_a_lost_server.md) | A stop by version missed lost servers |
 | [stop_by_version_passes_over_lost_starts](bugs/stop_by_version_passes_over_lost_starts.md) | A stop by version passed over lost starts of `--anywhere` |
 | [stop_of_a_lost_anywhere_start_stops_nothing](bugs/stop_of_a_lost_anywhere_start_stops_nothing.md) | A stop of a lost start of `anywhere` stopped nothing |
+| [stop_passes_beside_a_clones_original](bugs/stop_passes_beside_a_clones_original.md) | `stop --wait` passed although a clone's original was heard |
 | [stop_that_meets_a_death_is_undone](bugs/stop_that_meets_a_death_is_undone.md) | A stop that met its machine's death was undone by an adoption |
 | [stop_wait_misjudges_a_lost_server_elsewhere](bugs/stop_wait_misjudges_a_lost_server_elsewhere.md) | A stop's wait was wrong about a lost server in another site |
 | [stop_wait_passes_over_a_lost_server](bugs/stop_wait_passes_over_a_lost_server.md) | A stop's wait was wrong about lost servers, in both ways |

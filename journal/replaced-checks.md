@@ -10,3 +10,18 @@
 | `crash_at_launch_fails_placed_start`, `docker_mount_stays_writable`, `early_server_loses_its_folder_on_xfs`, `hung_server_offered_when_agent_returns`, `outgoing_connection_takes_servers_port`, `resident_copy_on_rotten_disk`, `stuck_worker_is_never_replaced` | Their servers make files directly in the folder of the runtimes file, which is [now refused](bugs/replaced_folder_stays_open.md). Copies that use a subfolder, with the same checks, each passed once | Those that their entries in `bugs/` name |
 | `publisher_deletes_another_teams_files` | It finds the files by a listing, which [a team's pass no longer gets](what-a-pass-may-read.md) | Those that [its entry](bugs/publisher_deletes_another_teams_files.md) names |
 | `token_of_a_fast_clock_outlasts_its_revocation` | It revokes a token in a site that is cut off from the origin, which takes effect but is now answered with 503. A copy that accepts that answer passed once | The one that [its entry](bugs/token_of_a_fast_clock_outlasts_its_revocation.md) names |
+
+## Tests of the catalog and the scheduler that changed in 0.9.0
+
+A model that wrote none of these changes checked each against its promise.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `commit_checker.check_group` | A group's survivors may drain beside a lost server | It was too loose, since it allowed that for any server with a reprieve. It now asks for one that is draining |
+| `test_returns`, `test_group_life` | A group drains if a member that is heard is declared dead | They hold. The group must stop serving at once, and a silent member still gets no drain |
+| `test_exact_clones` | A physical machine's reboot gives `lost` | It holds, by promise 3.10. A new case keeps `failed` for the same boot |
+| `test_ordering` | A later rule of 0.7.0 no longer replaces another | It holds, since the safer rule stays and no program of 0.7.0 can run |
+| The story of a cordon while the origin is away | The cordon is asked for once the origin is back | It holds, since it also asks that nothing starts until then |
+| `test_uncounted` | A node that shows no GPUs counts as the widest | It is stricter |
+| `test_departures` and its fixture | Holders are custodians that nobody can relieve | It holds. That is the state in which a drain makes these checks, and one test covers holders outside custody |
+| `test_slow_holders`, `test_warming`, `test_parts`, `test_chart_upgrade` | They lost the cases of 0.6.0 and 0.7.0 | They hold, since those programs are refused. A rollback of the chart to 0.8.0 is still tested |

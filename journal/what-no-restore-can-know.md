@@ -14,7 +14,7 @@ In one history `m:1` was saved, and then the origin and all controllers' folders
 | **The caller states the digest** | Built. The caller is the one party that was not set back |
 
 The API checks the digest before it sends the command, so the catalog needs no new field and a controller of 0.8.0 refuses the call. It is checked in the site that takes the call, for the main version only.
-A deployment would have to store it in the catalog, which is what was set back.
+A digest that a deployment stored would be set back with the catalog. But a caller that sets a deployment again, or a Pod's manifest, could state one as a start does, so that gap is not inherent. It has not been built.
 
 ## A majority that `accept-loss` left out takes writes
 
@@ -41,3 +41,7 @@ Release 0.7.0 gave deployments no ids and kept neither event outside the catalog
 | Keep it listed, and load it nowhere until an operator decides | A deleted deployment's attachment would be listed under its namesake, and the operator has the same work |
 | Give old backups ids when they are read | An id that nothing else has recorded distinguishes nothing |
 | **Drop it, and make such backups needless** | Chosen. The leader now takes [a backup](regular-backups.md) within minutes of the upgrade |
+
+## The check of this argument
+
+A model that wrote none of it agreed with all three pairs of histories. It corrected one claim, that a deployment could not state a digest.

@@ -1,7 +1,7 @@
 """What an operator can do to the catalog: back it up, restore it, accept a loss, replace a controller."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection
 from pathlib import Path
 from time import monotonic, time
 
@@ -25,7 +25,7 @@ _OPENING_S = 600.0
 _NOT_SAVED = (codec.HEADER_KEY, codec.DELETIONS_KEY, codec.CENSUS_KEY)
 
 
-async def back_up(catalog: Catalog) -> AsyncIterator[bytes]:
+async def back_up(catalog: Catalog) -> AsyncGenerator[bytes, None]:
     """The whole catalog at one revision, no older than the call. Writes go on meanwhile."""
     etcd = catalog.connection()
     revision = await staging.finish(etcd)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import aclosing
 from itertools import groupby
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -112,7 +113,9 @@ class Backups:
         if (catalog.cluster, catalog.generation) != (cluster, self._series[0]):
             return
         label = Label(cluster, *self._series, catalog.revision, now, backups.id_of(secret))
-        await backups.write(self._bucket, secret, label, await operations.back_up(catalog))
+        # Compaction waits for as long as it is open.
+        async with aclosing(await operations.back_up(catalog)) as blocks:
+            await backups.write(self._bucket, secret, label, blocks)
         whole = [each for each in await backups.listed(self._bucket, cluster) if each.is_whole]
         if any(each.label == label for each in whole):
             self._newest = label

@@ -29,6 +29,7 @@ from weightline.origin.listing import leave_witness
 from weightline.origin.store import Origin, Saved
 from weightline.origin.tasks import in_parallel
 from weightline.policy.retention import latest_save
+from weightline.policy.scheduler.machines import is_only_enrolled
 from weightline.policy.sites import membership
 from weightline.policy.sites.places import is_guest
 from weightline.policy.state import CatalogState, Transition
@@ -307,9 +308,7 @@ class Recovery:
     async def _end_wait_for_facts(self, generation: int, facts: Lasting) -> None:
         state = self._catalog.state
         if state.deleted_deployments.awaits_facts and self._catalog.generation == generation:
-            cordoned = sorted(facts.merged(self.facts).cordoned & state.machines.keys())
-            lost = [name for name in cordoned if not _is_cordoned(state.machines[name])]
-            await self._repeat(commands.SetDuty((name,), Duty.CORDONED) for name in lost)
+            await self._repeat(_commands_to_cordon(facts.merged(self.facts), state))
             await self._submitter.submit(commands.RecallDeployments({}, {}, is_last=True))
 
     async def _take_guests_facts(self) -> Lasting:
@@ -548,6 +547,13 @@ def _cordons_in(
 
 def _is_cordoned(machine: Machine) -> bool:
     return (machine.resumes or machine.duty) is not Duty.ACTIVE
+
+
+def _commands_to_cordon(facts: Lasting, state: CatalogState) -> Iterator[commands.Command]:
+    for name in sorted(facts.cordoned):
+        machine = state.machines.get(name)
+        if is_only_enrolled(state, name) or (machine and not _is_cordoned(machine)):
+            yield commands.SetDuty((name,), Duty.CORDONED, was_lost=True)
 
 
 def _commands_to_flag(facts: Lasting, state: CatalogState) -> Iterator[commands.Command]:

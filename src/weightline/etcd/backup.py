@@ -7,7 +7,7 @@ In a backup that 0.8.0 made for an older client, a frame marked `is_cover` comes
 
 import os
 import stat
-from collections.abc import AsyncIterable, AsyncIterator, Iterator
+from collections.abc import AsyncGenerator, AsyncIterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -39,7 +39,7 @@ class BackupInfo(Data):
     predecessors: frozenset[str] = frozenset()
 
 
-async def write_backup(info: BackupInfo, pages: AsyncIterable[Pairs]) -> AsyncIterator[bytes]:
+async def write_backup(info: BackupInfo, pages: AsyncIterable[Pairs]) -> AsyncGenerator[bytes, None]:
     opening = _TITLE + _frame(msgpack.encode(info))
     hasher = blake3(opening)
     yield opening

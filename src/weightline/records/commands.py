@@ -228,6 +228,8 @@ class Detach(Data, tag=True):
 class SetDuty(Data, tag=True):
     machines: tuple[str, ...]
     duty: Duty
+    was_lost: bool = False
+    """A restore repeats it, also for a machine that has yet to report."""
 
 
 class DrainBy(Data, tag=True):

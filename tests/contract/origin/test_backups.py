@@ -121,3 +121,22 @@ async def test_one_that_breaks_off_is_not_listed_and_is_cleared_away(site, monke
     assert await site.pass_hours(0) == good and len(await backups.listed(site.bucket)) == 2
     assert "4.0 hours old" in site.backups.notices()[0]
     assert len(await site.pass_hours(1)) == len(await backups.listed(site.bucket)) == 2
+
+
+async def test_one_that_the_origin_does_not_take_lets_compaction_go_on(site, origin, monkeypatch):
+    reading = []
+
+    async def blocks():
+        reading.append(True)
+        try:
+            for block in (b"enough for one part", b"more"):
+                yield block
+        finally:
+            reading.clear()
+
+    monkeypatch.setattr(site, "blocks", blocks)
+    monkeypatch.setattr(site.bucket, "put", AsyncMock(side_effect=TimeoutError))
+    # Its frames stay for as long as the error does, which in a cycle is until the next full collection.
+    with pytest.raises(TimeoutError) as kept:
+        await site.pass_hours(1)
+    assert kept and not reading

@@ -81,3 +81,14 @@ def test_such_a_machine_counts_until_it_is_as_good_as_dead(is_declared: bool) ->
     assert start(fleet, 2).state is State.REFUSED
     fleet.submit(commands.DeclareDead(("m0",))) if is_declared else fleet.run(40)
     assert start(fleet, 2).state is State.QUEUED
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a dead machine's servers are adopted too")
+@pytest.mark.parametrize("in_backup", [True, False])
+def test_a_machine_that_reports_only_after_its_death_leaves_its_team_within_quota(in_backup: bool) -> None:
+    fleet = restored_without_m0(quota=4, in_backup=in_backup)
+    fleet.run(330)
+    start(fleet, 2)
+    fleet.cut.clear()
+    fleet.run(5)
+    assert fleet.catalog.quotas.used("t") <= 4

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Change
+from weightline.records.machines import Reprieve
 from weightline.records.manifests import Manifest
 from weightline.records.starts import EndedStart, Start, State
 from weightline.records.versions import Version
@@ -44,7 +45,8 @@ class CommitChecker:
             drains = replica and all(
                 members[rank].stop_at
                 if rank in members
-                else f"{replica.server_id}-r{rank}" in self.state.machines[machine].reprieves
+                else self.state.machines[machine].reprieves.get(f"{replica.server_id}-r{rank}")
+                is Reprieve.DRAIN
                 for rank, machine in enumerate(() if stopped or awaited else replica.machines)
             )
             assert stopped or awaited or drains, f"a part of {name} is left holding GPUs"

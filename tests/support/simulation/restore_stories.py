@@ -1,22 +1,23 @@
 """Short stories of simulated sites that lose their catalogs, or their place in the fleet."""
 
 import asyncio
+from collections.abc import Awaitable
 
 import pytest
 
 from tests.support.simulation import fleet_stories
-from tests.support.simulation.asking_stories import _ask, _sites, _states, _stop
+from tests.support.simulation.asking_stories import _ask, _save, _sites, _states, _stop
 from tests.support.simulation.fleet_stories import Story, _cause_of, _lose_everything, _view
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.names import SharedNames
-from weightline.controller.api import deployments, stops, tokens
+from weightline.controller.api import deployments, starts, stops, tokens
 from weightline.controller.api.paging import PageQuery
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import TokenBody, hash_of
-from weightline.records.views import StopBody
+from weightline.records.views import StartsBody, StopBody
 
 STORIES: dict[str, Story] = {}
 
@@ -138,6 +139,41 @@ async def a_cordon_outlasts_a_restore_onto_empty_disks_while_the_origin_is_away(
     await a.confirm(commands.SetDuty(("m0",), Duty.ACTIVE))
     await asyncio.sleep(30)
     assert a.state.machines["m0"].duty is Duty.ACTIVE
+
+
+@story
+async def so_does_that_of_a_machine_that_the_backup_lacks_and_that_reports_late(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    backup = await a.back_up()
+    await a.add_machine()
+    await asyncio.sleep(10)
+    await a.confirm(commands.SetDuty(("m1",), Duty.CORDONED))
+    (process := a.machines[1].process).paused = True
+    world.fleet.cut("a")
+    a.lose_disks(a.controllers)
+    await asyncio.sleep(1)
+    await a.restore(backup)
+    await asyncio.sleep(30)
+    world.fleet.heal()
+    await asyncio.sleep(60)
+    assert not a.state.deleted_deployments.awaits_facts and "m1" not in a.state.machines
+    process.resume()
+    await asyncio.sleep(30)
+    assert a.state.machines["m1"].duty is Duty.CORDONED
+
+
+@story
+async def a_late_copy_of_a_start_that_was_refused_for_its_digest_starts_nothing(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    body = StartsBody("later:1", 1, digest=a.state.versions["m:1"].digest, key="own")
+
+    def ask(key: str) -> Awaitable[object]:
+        return a.call(lambda api: starts.create_starts(api, body, key, 0))
+
+    assert await _cause_of(ask("call")) == "unknown_version"
+    await _save(world, a, "later:1")
+    assert await _cause_of(ask("call")) == "unknown_version" and not a.state.starts
+    assert await _cause_of(ask("another call")) is None and a.state.starts
 
 
 @story

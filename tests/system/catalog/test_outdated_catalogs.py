@@ -2,11 +2,13 @@
 
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 
 from tests.support.clusters.local import eventually
 from tests.support.clusters.real import RealCluster, real_cluster
+from tests.support.clusters.releases import build
 from tests.support.clusters.restoring import refusal
 from weightline.client import ClusterFile
 from weightline.client.catalog import CatalogClient
@@ -89,6 +91,25 @@ def test_a_guest_of_one_controller_opens_alone_and_does_not_grow() -> None:
         cluster.start("controller", "c0")
         cluster.await_voters()
         assert "cannot gain" in refusal(cluster, "catalog", "add", cluster.host("c1"), "--dir", cluster.setup)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a guest has no origin to ask")
+def test_a_guest_that_0_8_0_grew_does_not_open_alone_on_a_folder_from_before(tmp_path: Path) -> None:
+    with real_cluster(1, build("0.8.0", tmp_path), ["--guest"]) as cluster, client_of(cluster, "c0") as c0:
+        home, snapshot = cluster.root / "c0", cluster.root / "snapshot"
+        cluster.stop("c0")
+        shutil.copytree(home, snapshot, symlinks=True)
+        cluster.start("controller", "c0")
+        cluster.await_voters()
+        cluster.run("catalog", "add", cluster.host("c1"), "--dir", cluster.setup)
+        cluster.stop("c0")
+        shutil.rmtree(home)
+        snapshot.rename(home)
+        cluster.release = None
+        cluster.start("controller", "c0")
+        eventually(lambda: "accept-loss" in notices(c0) or is_open(c0))
+        if is_open(c0):
+            pytest.fail("it answers from its old catalog")
 
 
 def test_a_controller_does_not_open_on_a_folder_from_before_a_restore() -> None:

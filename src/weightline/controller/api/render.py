@@ -19,7 +19,7 @@ from weightline.records.leases import Purpose
 from weightline.records.machines import Duty, Machine, copy_folder
 from weightline.records.names import part_of, version_of
 from weightline.records.parts import part_names
-from weightline.records.reasons import Code, Reason
+from weightline.records.reasons import REBOOT_UNPROVEN, Code, Reason
 from weightline.records.reports import Phase, Presence
 from weightline.records.starts import ENDED_STATES, Start, StartSpec, State, member_id
 from weightline.records.teams import team_of
@@ -121,6 +121,8 @@ class Renderer:
             machine, live = self._state.machines.get(name), self._state.starts_on.get(name, {}).values()
             if (machine and server in machine.lost) or any(each.launched_as == server for each in live):
                 return True
+            if machine and machine.rival and lost.reason and lost.reason.cause == REBOOT_UNPROVEN:
+                return True  # What passed for a reboot was a clone.
         return False
 
     def _remote_start(self, start: Start) -> views.StartView:

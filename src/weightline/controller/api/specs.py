@@ -1,16 +1,20 @@
 """Checks what a start or a deployment asks for."""
 
 from weightline.controller.api.context import Api, check_could_exist
+from weightline.controller.api.refusals import final_under
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import StartSpec
 from weightline.records.views import DeploymentBody, StartsBody
 
 
-async def check_digest(api: Api, body: StartsBody) -> None:
+async def check_digest(api: Api, body: StartsBody, key: str | None = None) -> None:
     """The caller remembers a name's bytes even if the origin and every catalog have been set back."""
     if body.digest:
         await api.catch_up()
-        await api.core.names.make_known([body.version])
+        # Only an unknown name could pass later, since a saved one keeps its bytes.
+        async with final_under(api, key, "start", body):
+            await api.core.names.make_known([body.version])
+            api.version(body.version)
         if (digest := api.version(body.version).digest) != body.digest:
             message = f"{body.version} has the digest {digest}, and not {body.digest}"
             raise WeightlineError(Code.VERSION_CONFLICT, message, "other_digest")

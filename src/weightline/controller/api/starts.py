@@ -68,7 +68,7 @@ async def create_starts(
         require_format(api.core.catalog.format, MIRRORS_LEVEL, "`keep_if_damaged`")
     its_key = body.key or key or own_key(secrets.token_hex(16), viewer.team)
     command = CreateStarts(its_key, spec_of(body, viewer.team), body.replicas)
-    await check_digest(api, body)
+    await check_digest(api, body, key)
     if body.anywhere and (body.regions or await api.anywhere.is_site()):
         return await page_of(api, await api.anywhere.start(command, body.regions, key, backlog))
     outcome = await api.core.submit(command, key, backlog)

@@ -65,7 +65,10 @@ def stop_awaiting(cache: SchedulerCache, name: str) -> None:
 
 def set_duty(cache: SchedulerCache, command: SetDuty) -> None:
     """A machine that drains takes no work already, so a cordon only sees that a reboot does not end that."""
-    for machine in cache.machines(command.machines):
+    awaited = [name for name in command.machines if command.was_lost and is_only_enrolled(cache.state, name)]
+    for name in awaited:
+        cache.write(replace(cache.state.enrolments[name], duty=command.duty))
+    for machine in cache.machines(tuple(name for name in command.machines if name not in awaited)):
         if (machine.duty, command.duty) == (Duty.DRAINING, Duty.CORDONED):
             cache.write(replace(machine, resumes=machine.resumes and Duty.CORDONED))
             continue

@@ -1,9 +1,13 @@
 """A start is called `failed` or `stopped` after a boot only if the earlier boot cannot be running."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from tests.support.policy.queueing import QueueFleet
+from weightline.controller.api.render import Renderer
+from weightline.records import commands
 from weightline.records.machines import Hardware
 from weightline.records.starts import StartSpec, State
 
@@ -35,6 +39,23 @@ def test_a_machines_earlier_boot_may_still_run_its_servers(physical, is_stopped)
     (later,) = fleet.ask("a:1")
     fleet.run(2)
     assert fleet.latest(later).is_serving and not fleet.catalog.machines["m0"].unwitnessed
+
+
+def test_its_server_may_still_run_while_the_earlier_boot_keeps_calling():
+    fleet = fleet_of_one(physical=False)
+    (start,) = fleet.ask("a:1")
+    fleet.run(2)
+    known = fleet.catalog.machines["m0"]
+    fleet.silence("m0")
+    boot(fleet, "second", physical=False)
+    fleet.reboot("m0")
+    render = Renderer(SimpleNamespace(catalog=SimpleNamespace(state=fleet.catalog), telemetry=None))
+    assert not render._may_still_run(fleet.latest(start))
+    call = commands.RegisterAgent("m0", "key-m0", known.process_id, known.incarnation, 1, known.spec)
+    for _ in range(30):
+        assert fleet.submit(call).refusal
+        fleet.run(1)
+    assert render._may_still_run(fleet.latest(start))
 
 
 def test_a_new_container_on_the_same_boot_has_seen_its_servers_go():

@@ -48,6 +48,21 @@ def test_a_rollback_goes_back_to_what_had_been_given(given):
     assert {"gpus": spec.gpus, "machines": spec.machines or 1} == {"gpus": 4, "machines": 2} | given
 
 
+@pytest.mark.parametrize("given", [{"gpus": 3}, {}])
+def test_it_goes_by_the_defaults_for_a_release_that_0_8_0_left(given):
+    fleet = with_a_large_version()
+    fleet.scale(StartSpec("a:1", **given), 1)
+    fleet.run(5)
+    change(fleet, gpus=2, machines=3)
+    earlier = tuple(replace(each, given=None) for each in chat(fleet).earlier)
+    fleet.catalog.apply(replace(chat(fleet), earlier=earlier))
+    fleet.fail_over()
+    assert move(fleet, "rollback") is None
+    change(fleet, version="large:1")
+    spec = chat(fleet).spec
+    assert {"gpus": spec.gpus, "machines": spec.machines or 1} == {"gpus": 4, "machines": 2} | given
+
+
 def test_one_rack_is_remembered_while_a_replica_has_one_machine():
     fleet = with_a_large_version()
     fleet.scale(StartSpec("a:1", same="rack"), 1)

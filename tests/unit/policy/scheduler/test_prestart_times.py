@@ -87,6 +87,19 @@ def test_a_queued_start_does_not_fail_while_its_machine_reports_a_process(machin
     assert (fleet.latest(start).state, fleet.latest(start).reason.code) == (State.FAILED, Code.STALLED)
 
 
+def test_it_fails_at_once_while_a_leader_of_0_8_0_could_call_it_stopped():
+    fleet = stuck_fleet(stall_timeout_s=5)
+    (start,) = fleet.start("a:1")
+    states = set()
+
+    def in_an_upgrade() -> None:
+        fleet.scheduler.committed(1, fleet.revision, fleet.now, catalog_format=4)
+        states.add(fleet.latest(start).state)
+
+    fleet.run(10, in_an_upgrade)
+    assert states == {State.QUEUED, State.FAILED}
+
+
 @pytest.mark.parametrize("machines", [1, 2])
 def test_a_replica_that_is_given_up_on_a_silent_machine_ends_only_once_that_is_back(machines):
     fleet = stuck_fleet(machines)

@@ -11,6 +11,7 @@ from weightline.records.deployments import (
     Deployment,
     DeploymentChanges,
     Desired,
+    Given,
     Release,
 )
 from weightline.records.reasons import Code, WeightlineError
@@ -44,8 +45,12 @@ def merged(cache: SchedulerCache, known: Deployment | None, command: ChangeDeplo
             message = f"the deployment {known.name} has no earlier release that has served"
             raise WeightlineError(Code.CONFLICT, message, "no_previous_release")
         its_own = (each.given for each in reversed(known.earlier) if each.spec == previous)
-        same = known.given.same if previous.same == known.spec.same else previous.same
-        given = next(its_own, None) or replace(known.given, same=same)
+        # Release 0.8.0 did not keep that. A count that is not its version's default still shows it.
+        given = next(its_own, None) or Given(
+            known.given.gpus and previous.gpus == known.spec.gpus,
+            known.given.machines and previous.machines == known.spec.machines,
+            known.given.same if previous.same == known.spec.same else previous.same,
+        )
         return replace(known.desired, spec=previous, canary=None, given=given)
     if command.move == "promote":
         if known.canary is None:
