@@ -19,7 +19,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 |---|---|---|
 | [warm-copies](warm-copies.md) | The planner, and the value of a copy | |
 | [charging-the-checks](charging-the-checks.md) | Custody in the simulator, the circles that it found, and wasting less on bursts | |
-| [custody](custody.md) | Leases, and evicting with no read in front of a start | |
+| [custody](custody.md) | Leases, and evicting with no read in front of a start | Reading ahead, by [reserve](reserve.md) |
+| [reserve](reserve.md) | Keeping room, beginning a fetch ahead of its victims, and what each gains | |
 | [mirrors](mirrors.md) | A second store: who knows of it, which store a fetch reads, and what a purge clears | |
 | [attachments](attachments.md) | Records for 10,000 adapters, handing them over in a roll, and what routers are told | |
 | [groups](groups.md) | What stands for a replica of several machines, and how one is replaced | |
@@ -944,6 +945,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [rollback_skips_the_release_that_served](bugs/rollback_skips_the_release_that_served.md) | `rollback` went back two releases if the deployment was short of its count |
 | [rolled_back_cache_is_inherited_later](bugs/rolled_back_cache_is_inherited_later.md) | A rolled-back release's cache was inherited ten releases later |
 | [roomless_pod_holds_its_gpus](bugs/roomless_pod_holds_its_gpus.md) | A Pod on a node with no disk room held its GPUs without limit |
+| [rot_after_a_read_loses_the_last_copy](bugs/rot_after_a_read_loses_the_last_copy.md) | Rot at the origin within ten minutes of a read lost a last copy |
 | [rot_in_a_large_catalog_repeats_a_start](bugs/rot_in_a_large_catalog_repeats_a_start.md) | In a large catalog, one flipped bit made a retry start its servers again |
 | [rot_in_lasting_retires_a_live_version](bugs/rot_in_lasting_retires_a_live_version.md) | A flipped bit in `lasting.json` retired a live version |
 | [rotating_a_secret_kills_its_servers](bugs/rotating_a_secret_kills_its_servers.md) | Replacing a hidden file killed running servers |

@@ -1,109 +1,69 @@
-# The reserve: keeping stocked machines idle
+# A reserve and a head start, in place of reading ahead
 
-Superseded by [warm-copies.md](warm-copies.md), which removed the reserve.
+## The problem
 
-Release 0.1.0 missed both aims for bursts that arrive at once, and met the gradual ones only on the seeds it had been tuned on. On twelve new
-seeds its gains were 6.8x, 3.9x, 1.56x and 1.38x, against aims of 10x, 5x, 2x and 2x. All figures here are simulated, and are the mean
-fetch wait or the baseline's divided by it. [placement-and-warming.md](placement-and-warming.md) has the design that this builds on, and the levers.
+Before a site gave up its last copy of a version, it read that version whole at the origin. To hide that from starts, 0.8.0 read ahead, one machine
+at a time, and let each read count for up to ten minutes. With tens of thousands of versions nearly every victim is a last copy. So about ten machines were
+ready in a site of any size, a burst took 4.8 floors, an idle site kept the origin 97% busy, and rot in those ten minutes lost the version.
 
-## Where the wait came from
-Each start that waited under 0.1.0, sorted by cause (seeds 0 to 3; seconds of the mean; the last four rows overlap).
+## What was chosen
 
-| | at-once-65 | at-once-80 | mixed-65 | mixed-80 |
+1. **No evidence is kept.** Reading ahead, its ageing, the turns at the origin and the word of senior sites are gone. A copy that has been checked is deleted.
+2. **A reserve**, refilled in the background.
+3. **A head start.** A start's fetch begins in the free space while its victims are checked.
+4. **A custodian is released at once if another stays**, and then needs only a look, like any other holder beside one or two custodians.
+
+## What each gains by itself
+
+These are simulated p99 waits in floors, in the worst site. Each row has the first change, and only the others that it names. The origin hashes its own files at 1 GB/s.
+The switches were `RESERVE_SHARE = 0`, `LEAST_HEAD_START = 2` and a `_needs_a_read` that is always true.
+
+| | `sole-victims` | `deep-disks` | `sites-burst`, seeds 11 to 13 | `standard-burst`, 22 machines, seeds 5 to 7 | `preempting-burst`, likewise |
+|---|---|---|---|---|---|
+| 0.8.0, which reads whole | 3.61 | 4.90 | 2.02, 1.58, 1.57 | 1.28, 1.21, 1.25 | 1.89, 1.91, 2.04 |
+| The origin's hash alone | 1.11 | 1.07 | 2.08, 1.60, 1.47 | 1.14, 1.14, 1.14 | 1.20, 1.17, 1.17 |
+| With the reserve | 1.11 | 1.04 | 2.08, 1.60, 1.48 | 1.14, 1.14, 1.14 | 1.14, 1.14, 1.14 |
+| With the head start | 1.04 | 1.04 | 1.28, 1.33, 1.20 | 1.14, 1.14, 1.13 | 1.29, 1.29, 1.27 |
+| With the quick release | 1.11 | | 1.95, 1.45, 1.27 | 1.13, 1.08, 1.13 | 1.16, 1.16, 1.16 |
+| All | **1.04** | **1.04** | **1.24, 1.26, 1.20** | **1.03, 1.03, 1.03** | **1.08, 1.10, 1.10** |
+
+Cheap evidence is most of the gain in one site. Among sites it gains nothing by itself, since a look costs round trips of up to 340 ms and a release may need
+several in a row. The head start hides those, and the reserve is what gives it room. By itself the head start made the preempting burst worse, which was not traced.
+
+An origin that must be read whole gains only from the reserve, and otherwise **loses**, since no read is shared or made ahead any more:
+
+| | 0.8.0 | No reserve | The reserve alone | All |
 |---|---|---|---|---|
-| All | 1.22 | 2.07 | 0.232 | 0.624 |
-| Refusals, which count as a fetch | 0.029 | 0.268 | 0.030 | 0.258 |
-| Single starts | 0.002 | 0.017 | 0.002 | 0.020 |
-| Bursts with too few copies, even had all been idle | 0.319 | 0.323 | 0.103 | 0.115 |
-| **Bursts with enough copies, on busy or part-used machines** | 0.870 | 1.464 | 0.096 | 0.231 |
-| Models ranked 100th or lower | 0.952 | 1.321 | 0.160 | 0.267 |
-| Whole-machine models | 0.772 | 1.096 | 0.181 | 0.311 |
-| Bursts within two hours of a release | 0.014 | 0.022 | 0.005 | 0.004 |
-| Bursts that began with under 10 free slots | 0.021 | 0.052 | 0.004 | 0.023 |
+| `deep-disks`, 40 s later, so that the reserve has formed | 3.61 | 5.68 | 1.04 | 1.04 |
+| `deep-disks`, whose quiet spell ends just before that | 4.90 | 5.68 | | 1.26 |
+| `deep-disks-large`, 40 s later: a version of four reserves | 5.24 | 5.21 | 4.79 | 4.72 |
+| `sole-victims`, whose victims take 0.9 of the disk | 3.61 | 5.68 | 5.68 | 5.82 |
+| `sites-burst` | 2.02, 1.58, 1.57 | 1.91, 2.99, 2.91 | 1.90, 3.70, 3.07 | 1.42, 2.48, 2.80 |
 
-So the copies mostly existed. The "idle end" of the fleet, where warming went, was idle only 47% of the time at 65% load and 36% at 80%,
-no better than the tenths next to it: best fit and the rack rule came first, and drew steady starts there.
+Turns were not kept for that. They help only where the same few versions leave many sites at once, and a mirror makes the read needless.
 
-## How the options were compared
-A run of the simulator takes 40 to 70 s, and one seed differs from the next by more than most changes do. So the options were tried on a
-throwaway C++ model of the policy, on the same generated workloads, at about a second a run. With 0.1.0's rules it gave 1.69x, 4.3x and 3.0x on
-at-once-65, mixed-80 and mixed-lab, where the simulator gave 1.83x, 4.95x and 3.1x on mostly other seeds. It is not kept. Figures marked † come from it, on
-seeds 100 to 123 (6 to 24 of them a comparison, 200 for the lab), so compare them only within a table. Seeds 1001 to 1012 were kept for the report. We saw
-the first six once before the last two changes, the scarcity rule and the simulator's launch time, and tried nothing on them.
+## Details that changed on the way
 
-## Which machines stay idle
-| Each row adds to the one before † | at-once-65 | at-once-80 |
-|---|---|---|
-| 0.1.0 | 1.69 | 1.44 |
-| Fixed tiers by machine number, ahead of best fit and racks | 1.76 | 1.50 |
-| A budget that earns what the baseline really fetches; supply counted by how often each tier is free | 1.92 | |
-| More trust in popularity, less in a model's own few bursts | 1.98 | 1.56 |
-| **Tiers by what each disk is worth** | 2.28 | 1.67 |
-| A part-used machine before any idle one | 2.29 | 1.69 |
+- **Marked copies are no head start.** The plan counted them in the reserve, but also let nothing be evicted for a start that then fails. So a fetch that needs any
+  unmarked victim can use only free space, and a reserve of marked copies would have made it wait. They now count only as far as they bring the room up to the largest version.
+- **The fleet's largest version is not known.** A site has the sizes only of what it has imported, so beside other sites the reserve is always a tenth. Passing the size
+  between sites would save up to a tenth of the cache in fleets of small versions only.
+- **The files of a head start have no name.** Stripes write all over a file, so it has its whole size from the first byte. A named one would put the sum of sizes over the
+  cap, and a crash would leave a leftover that cannot be booked. They are made with `O_TMPFILE` and linked into place when the victims have gone. Fetching whole files first was rejected,
+  since it breaks the trees' pipelines and does nothing for one large file. A file system without such files waits for the victims, as before.
+- **Pieces are not what a write takes.** The first version allowed so many bytes of pieces. A test that counts real blocks found it 2 MB over the cap, because the transfer allocates
+  whole huge pages. It now counts those.
+- **Warming first kept the whole reserve free** on top of the marked copies. That cut its bytes by 42% and raised the mean wait of lone starts from 3.54 to 3.60 s. It now keeps only the part that must be free, and both figures are as before.
+- **The refill took the newest release** of a stream when the older copies were a base, so the next release came whole. It now spares the copy that was used last.
+  It also spares one of over half the disk, whose hit is worth more than a head start.
+- **A proof that waits.** Of several victims, the first proof lapses while the others are made, and making it again would double the reads. A look renews it meanwhile.
+  At first it also did so while only the leader was awaited, and the simulation of losses found an eviction 23 s after its read. That case now makes a new proof.
+- **Two circles** showed in the tests. Victims whose renewals were late took turns at leaving the plan, so that all had never passed at once. And a machine stopped pressing as soon as the leader
+  answered it. A victim that has passed now keeps its place, and a wait that has gone badly stays so.
 
-We had expected the fixed reserve to be the gain, and it gave 4%. Bursts must run somewhere, and they run where their copies are, so
-the reserve is idle only 65% of the time at 65% load, however well steady starts are kept out. The gain is in choosing *which* machines: disks differ, and
-idling the best of them uses copies that cost nothing. We feared that this was only luck in the generator's first disks. Over 13 days it is still there: 3.11x against 2.77x†.
+## Costs
 
-| Tried † | Result |
-|---|---|
-| 4, 10 or 30 tiers; ranking after 0.02 or 2 waves a machine; smoothing the worths; worth from the slots free just now | All within 3%. Four tiers, ranked every 25 sweeps |
-| Exact best fit before the tier | 2.14 against 2.29, with no fewer refusals. Dropped |
-| Racks before the tier: strictly, only those under the average, or only those under about twice it | 1.94 and 1.99 against 2.09; 2.08 against 2.10. The last, so that a version cannot end up in one rack |
-| Put a burst's misses and spares in the reserve, to keep the copies | 1.93 against 1.98: they take its GPUs |
-| No spares; a longer memory; learning bursts as a power of popularity; choosing victims by total, not greatest, loss | Each within 2% |
-
-## The budget's yardstick
-The shadow cache followed our own placements, swapping disks to stand for the baseline's choice. It counted 83 to 90% of the baseline's
-bytes†, and less the better we placed. It now places each start itself, by the baseline's rule, and counts 95 to 99%. That raised our bytes from about 2.1 to 2.3
-times the baseline's, and gave 6% at once†. At 10,000 machines a placement went from 46 to 61 µs (one run each, on a shared machine).
-
-## Fetching ahead
-| † | mixed-80 | waited | false-bursts | quick-bursts |
-|---|---|---|---|---|
-| Up to 3 times the starts so far, with a 20% chance of use | 4.90 | 2.20% | 9.5 | 2.64 |
-| Up to 15 times, 10%, for 1.5 fetch times | 5.54 | 1.49% | 11.8 | 2.44 |
-| Learn how long bursts last, not how large they get | 5.58 | 1.38% | 7.2 | 2.37 |
-| 15 times, with the chance set by the budget's price | 5.14 | 1.79% | 12.3 | 2.74 |
-
-No fixed chance suits both slow and quick bursts: when they end within a fetch time, bold guesses use up the bytes that standing copies need.
-Tying the chance to the price lets the budget arbitrate, and we shipped that, at half the last row's price. The price must be read once, when
-the burst begins. Read afresh, a small fleet's burst priced itself out, and the ramp waited 0.145 of the floor, not 0.126.
-The rule that fetched onto part-used machines when GPUs were scarce no longer helped, and made more starts wait (1.78% against 1.68%†), so it is gone.
-
-## What is left to gain
-An oracle in the simulator replaces the forecast of bursts with the generator's true rates and sizes (seeds 0 to 2).
-
-| | at-once-65 | at-once-80 |
-|---|---|---|
-| Shipped | 2.74x, for 2.4 times the baseline's bytes | 1.91x, 2.3 times |
-| Oracle | 2.65x, 2.4 times | 1.94x, 2.4 times |
-| Oracle with no budget | 5.3x, 18 times | 2.7x, 19 times |
-
-A better forecast would gain nothing: the limit is bytes. It bounds this design, not every design. Time helps, since the reserve fills at the budget's pace;
-0.3.0's `docs/performance.md` has a run of 13 days.
-
-At 80% load refusals are half of our remaining wait with gradual bursts. At a refusal about 400 GPUs are free in part-used machines†. Four other packing rules
-left 448 to 472. Taking a fetch to fill a gap left 400 to 405, and made 2.1% to 2.5% of starts wait, not 1.8%.
-
-## The loss on the small fleet
-0.1.0 waited 14% longer on `mixed-lab` than the `baseline` commit, on seeds 21 to 28. Eight seeds are too few to bisect with, so we used 120 (100 to 219). A launch counts 0.1 s in all of these,
-and the bytes are over both sets of seeds.
-
-| Commit | Mean wait, s | GB |
-|---|---|---|
-| `baseline` | 0.416 | 9.1 |
-| 39e9b8b, learnt burst sizes | 0.418 | 11.3 |
-| **5759924, the shadow budget** | 0.479 | 9.2 |
-| f9855b3 | 0.448 | 9.8 |
-| 0.1.0 | 0.452 | 9.8 |
-| Now | 0.406 | 10.9 |
-
-The guess was right. That budget stays, since the one before it reached 14 times the baseline's bytes on other shapes. The changes above won the wait back together. The reserve
-does next to nothing on 64 machines. Finishing fetches that are worth their remaining bytes gave about 4%†, and so did seeing a rate in starts that are only a twentieth
-of a fetch apart. On 120 unseen seeds the three commits wait 0.399, 0.425 and 0.390 s. That is only 2% better than `baseline`, for 20%
-more bytes, and on seeds 21 to 28 we are still 4% worse (0.492 against 0.472). A deeper account and more weight on the present supply gained another 9%†,
-but passed 2.5 times the baseline's bytes in 4% of runs, not 1%, and that weight lost 1 to 2% at full size.
-
-One lead is open, found last. On this fleet evicting by value is *worse* than not: 0.365 against 0.345 s on seeds 100 to 219, and 0.407 against 0.346 on 1001 to 1030.
-At full size it gains 10 to 16%. We do not know why.
+- Up to a tenth of each disk.
+- With the origin away and no mirror, a site cannot give up a last copy, even if other sites hold it.
+- A custodian's release no longer rests on a fresh read by the one that stays. A version is lost if the origin has rotted and that one's copy has too. 0.8.0 had the same gap after each release ahead of need.
+- Refills are paced by each machine alone. After a burst, all its machines ask the origin at once.

@@ -199,13 +199,6 @@ class Holders:
         custodian = record.of(holder) if record and record.generation == catalog.generation else None
         return custodian is not None and custodian.sound
 
-    def is_firm(self, custodian: str, version: str) -> bool:
-        """Whether it counts without a read: its disk answers, and it has no doubt of its copy."""
-        report = self._telemetry.reports.get(custodian)
-        custody = report.custody if report else None
-        is_sure = custody is not None and not custody.hung and version not in custody.doubted
-        return is_sure and self.still_counts(custodian, version)
-
     def is_heard(self, machine: str) -> bool:
         return self._telemetry.presence(machine) is Presence.HEARD
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.disk import Disk
 from weightline.lab.simulator.network import LOOK_S, Flow, Network
+from weightline.origin.proof import NEXT_TRY_S
 from weightline.policy.agent.actions import ActionQueue, ConfirmElsewhere, Inspect
 from weightline.policy.agent.custodian import Custodian
 from weightline.policy.agent.events import Confirming, Inspected, LookedElsewhere, Stamp
@@ -128,15 +129,20 @@ class Proofs:
         self._machine, self._network, self._clock = machine, network, clock
         self._tell, self._wake = tell, wake
         self._open: dict[str, Flow] = {}
+        self._broken_off: dict[str, Flow] = {}
 
     def begin(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool) -> None:
         """`is_needed`: it has not been purged."""
         version, network = order.version, self._network
         answer_at = network.evidence_at(version, manifest.bytes, order.only_look or not is_needed)
-        done = partial(self._done, order, manifest, is_needed)
-        flow = self._open[version] = Flow(
-            self._machine, version, manifest.bytes * (answer_at is None), done, True, order.ahead
-        )
+        done, size = partial(self._done, order, manifest, is_needed), manifest.bytes * (answer_at is None)
+        if (
+            size
+            and (before := self._broken_off.pop(version, None))
+            and self._clock.now < before.settled_at + NEXT_TRY_S
+        ):
+            size = max(1, round(before.size - before.done))
+        flow = self._open[version] = Flow(self._machine, version, size, done, True, order.ahead)
         if flow.size and network.reaches_origin:
             network.begin(flow)
         else:
@@ -146,6 +152,7 @@ class Proofs:
     def call_off(self, version: str) -> None:
         if flow := self._open.pop(version, None):
             self._network.end(flow)
+            self._broken_off |= {version: flow} if flow.done else {}
             self._tell(LookedElsewhere(version, called_off=True))
 
     def call_off_all(self) -> None:

@@ -44,7 +44,17 @@ class Reserve:
             self._going, self._rests_until = Eviction([], []), now + SETTLED_S
         if now >= self.review_at:
             self.review_at, self.refill_at = now + REVIEW_EVERY_S, inf
-            unleased, kept = self._evictor.unleased(needs), self._evictor.kept_leftovers(needs)
+            for version, copy in usage.copies.items():
+                copy.in_custody = version in self._leases.custody
+            # With room for any version beside the reserve, nothing depends on what could go.
+            is_roomy = (
+                usage.used_bytes + self._leases.orders.room_bytes
+                <= (1 - RESERVE_SHARE) * usage.capacity_bytes
+            )
+            unleased, kept = (
+                [] if is_roomy else self._evictor.unleased(needs),
+                self._evictor.kept_leftovers(needs),
+            )
             self._measure(usage, unleased, kept, now)
             if not (is_fetching or any(self._going)):
                 self._begin_round(usage, needs, unleased, kept, now)
@@ -66,8 +76,6 @@ class Reserve:
         )
         self.bytes = int(max(0, min(most_bytes, leases.largest_bytes - marked_bytes)))
         self._counts_marked = self.bytes < most_bytes
-        for version, copy in usage.copies.items():
-            copy.in_custody = version in leases.custody
         largest = leases.orders.room_bytes
 
         def room(may_go: Callable[[str], bool]) -> int | None:

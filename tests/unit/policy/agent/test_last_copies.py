@@ -352,3 +352,13 @@ def test_the_origin_is_not_late_while_a_controller_keeps_its_question_back(asked
         scene.agent.tell(events.Confirming("old:1", awaits_controller=True))
     pass_time(scene, 2)
     assert [work.reason.code for work in scene.report.work] == [Code.ORIGIN_UNAVAILABLE]
+
+
+@pytest.mark.parametrize("is_guessed", [False, True])
+def test_a_fetch_that_only_a_forecast_asks_for_leaves_the_reserve_free(is_guessed):
+    scene, small = Scene(), manifest_of("small:1", small=150 * MB)
+    scene.custody = CustodyOrders(room_bytes=400 * MB)
+    scene.cache(OLD, NEWER)
+    scene.want(small, evict=("old:1",), evict_for_warming=1, guessed=("small:1",) * is_guessed)
+    scene.settle()
+    assert scene.inventory == (("newer:1", "small:1") if is_guessed else ("newer:1", "old:1", "small:1"))

@@ -3,9 +3,11 @@ import pytest
 
 from tests.support.policy.planning import GB, Bench
 from weightline.policy.planner.caching.budget import Budget
+from weightline.records.custody import CustodyReport
 from weightline.records.demand import Demand
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code
+from weightline.records.reports import Report
 
 
 def busy_model(machines=40, **settings):
@@ -252,3 +254,22 @@ def test_what_bursts_earn_is_for_bursts_alone():
 
     assert after(50, in_burst=True) >= after(0, in_burst=True) + 30
     assert after(50, in_burst=False) == after(0, in_burst=False) > 0
+
+
+@pytest.mark.parametrize(("reserve_gb", "is_warmed"), [(1, True), (3, False)])
+def test_a_forecast_leaves_the_reserve_alone_and_an_operator_need_not(reserve_gb, is_warmed):
+    bench = busy_model(disk=22 * GB, warming_writes_per_day=100.0)
+    for name in bench.state.machines:
+        bench.occupy(name, "a:1", 0)
+        bench.planner.heard(
+            Report(name, 1, 1, 0, 0, custody=CustodyReport(reserve_bytes=reserve_gb * GB)), bench.now
+        )
+    bench.publish("a:2")
+    bench.step(10)
+    bench.publish("b:1", warm=2)
+    bench.hold("m0", "b:1")
+    bench.step()
+    assert bool(bench.fetching("a:2")) == is_warmed and bench.fetching("b:1")
+    assert {version for wants in bench.wants.values() for version in wants.guessed} == (
+        {"a:2"} if is_warmed else set()
+    )
