@@ -325,6 +325,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [copies_are_evicted_for_a_start_that_fails](bugs/copies_are_evicted_for_a_start_that_fails.md) | A copy was evicted for a start that could not get enough room |
 | [copies_from_before_a_takeover_undo_revocations](bugs/copies_from_before_a_takeover_undo_revocations.md) | Folder copies from before a takeover undid revocations |
 | [copy_is_evicted_before_rot_is_found](bugs/copy_is_evicted_before_rot_is_found.md) | A copy was evicted for a start whose other victim then proved rotten at the origin |
+| [copy_meets_rot_and_tells_nobody](bugs/copy_meets_rot_and_tells_nobody.md) | A version that no store had right stayed `saved` |
 | [cordon_calls_off_a_spot_drain](bugs/cordon_calls_off_a_spot_drain.md) | `cordon` called off a spot machine's drain |
 | [cordon_keeps_the_nodes_own_pod_off](bugs/cordon_keeps_the_nodes_own_pod_off.md) | A cordon kept Weightline's own Pod off its node |
 | [count_keeps_only_the_rolled_back_release](bugs/count_keeps_only_the_rolled_back_release.md) | After a restore, a count kept only the release that had been rolled back |
@@ -644,6 +645,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [member_is_loaded_before_it_has_started_up](bugs/member_is_loaded_before_it_has_started_up.md) | `on_load` ran on a prestarted member before it had started up |
 | [member_loses_its_copy_during_the_hook](bugs/member_loses_its_copy_during_the_hook.md) | A member that does not listen lost its copy while rank 0 was in its hook |
 | [mended_origin_refuses_a_takeover](bugs/mended_origin_refuses_a_takeover.md) | A takeover was refused after the origin's lost disk had been mended |
+| [mirror_option_panics](bugs/mirror_option_panics.md) | A mirror's option could show a password, or end in a panic |
 | [mistyped_with_is_ignored](bugs/mistyped_with_is_ignored.md) | A mistyped `--with` name rolled a deployment and changed nothing |
 | [modelcar_layers_saved_as_tar](bugs/modelcar_layers_saved_as_tar.md) | Images were not read as a container runtime reads them |
 | [moved_directory_leaves_servers_behind](bugs/moved_directory_leaves_servers_behind.md) | An agent whose directory was moved disowned its servers |

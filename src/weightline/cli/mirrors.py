@@ -84,8 +84,9 @@ def _show(views: list[MirrorView]) -> None:
             each.state,
             each.lacking_versions,
             format_bytes(each.lacking_bytes),
+            each.uncleared_versions,
             each.problem,
         )
         for each in views
     )
-    print_table(("MIRROR", "URL", "STATE", "LACKS", "BYTES", "PROBLEM"), rows, views)
+    print_table(("MIRROR", "URL", "STATE", "LACKS", "BYTES", "TO-CLEAR", "PROBLEM"), rows, views)

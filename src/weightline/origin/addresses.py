@@ -1,9 +1,11 @@
 """Checks of what an operator says about the place of the origin or of a mirror, which is its `role`."""
 
+import re
 from contextlib import suppress
 from typing import Any
 from urllib.parse import urlsplit
 
+from weightline.origin.errors import is_panic
 from weightline.records.reasons import Code, WeightlineError
 
 _BUCKET_SCHEMES = ("s3", "gs", "az")
@@ -17,6 +19,7 @@ _SECRET_WORDS = (
     "master_key",
     "sse_customer",
 )
+_LOGIN = re.compile(r"(\w+://)?[^/:]*:[^/]*@")
 
 
 def is_bucket(role: str, url: str) -> bool:
@@ -35,8 +38,10 @@ def check_options(role: str, url: str, options: dict[str, str]) -> None:
     from obstore.exceptions import GenericError, UnknownConfigurationKeyError
     from obstore.store import from_url
 
-    for option in options:
-        if any(word in option.lower() for word in _SECRET_WORDS):
+    for option, value in options.items():
+        # Every token that may read, a team's too, is shown a mirror's options.
+        has_login = role == "mirror" and _LOGIN.match(value)
+        if has_login or any(word in option.lower() for word in _SECRET_WORDS):
             raise WeightlineError(
                 Code.BAD_CONFIG,
                 f"--{role}-option {option} would reach every node and client; "
@@ -52,7 +57,10 @@ def check_options(role: str, url: str, options: dict[str, str]) -> None:
             with suppress(GenericError):
                 known: Any = {} if option == "allow_http" else {option: options[option]}
                 from_url(url, config=known)
-        except UnknownConfigurationKeyError:
+        except BaseException as error:
+            # It panics at an option of its HTTP client, such as `timeout`.
+            if not (isinstance(error, UnknownConfigurationKeyError) or is_panic(error)):
+                raise
             raise WeightlineError(
                 Code.BAD_CONFIG, f"--{role}-option {option} is not an option that obstore has for {url}"
             ) from None

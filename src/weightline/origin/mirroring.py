@@ -111,30 +111,48 @@ class _NoSource(WeightlineError):
 async def _copy_file(
     store: Origin, file: FileEntry, stores: Sequence[Origin], holders: Sequence[Source]
 ) -> None:
-    sources: list[Source] = [*(partial(read_range, each) for each in stores), *holders]
-    chunk_list = None
+    """A store that gives wrong bytes has its copy examined, or it would go on counting as sound."""
+    readers: dict[Source, Origin] = {partial(read_range, each): each for each in stores}
+    sources, wrong = [*readers, *holders], set[Source]()
+    chunk_list, is_copied = None, False
     for each in stores:
         with suppress(WeightlineError):
             chunk_list = chunk_list or await Origin.chunk_list(each, file)
     # Without a chunk list only a whole file can be checked, so sources cannot make up for each other.
     for some in [sources] if chunk_list is not None else [[each] for each in sources]:
         with suppress(_NoSource):
-            return await _upload(store, file, some, chunk_list)
-    raise _no_source(file)
+            await _upload(store, file, some, chunk_list, wrong)
+            is_copied = True
+            break
+    for source in (each for each in readers if each in wrong):
+        with suppress(Gone, WeightlineError):
+            await sound_copies(readers[source], [file], [file.sha256])
+    if not is_copied:
+        raise _no_source(file)
 
 
-async def _upload(store: Origin, file: FileEntry, sources: list[Source], chunk_list: bytes | None) -> None:
+async def _upload(
+    store: Origin, file: FileEntry, sources: list[Source], chunk_list: bytes | None, wrong: set[Source]
+) -> None:
+    """It adds to `wrong` the sources that give bytes which the chunk list rules out."""
     part_bytes = max(PART_BYTES, (file.bytes // _MAX_PARTS // MAX_CHUNK_BYTES + 1) * MAX_CHUNK_BYTES)
     copy_id, hashes = layout.new_id(), bytearray()
 
     async def read(offset: int) -> tuple[Buffer, bytes] | None:
+        length, size = min(part_bytes, file.bytes - offset), file.chunk_bytes
+        at, right = offset // size * HASH_BYTES, dict[int, Buffer]()
         for source in [*sources]:
             with suppress(WeightlineError):
-                data = await source(file, offset, length := min(part_bytes, file.bytes - offset))
-                found = await asyncio.to_thread(hash_chunks, data, file.chunk_bytes)
-                at = offset // file.chunk_bytes * HASH_BYTES
-                if len(data) == length and (chunk_list is None or chunk_list.startswith(found, at)):
-                    return data, found
+                if len(data := await source(file, offset, length)) == length:
+                    found = await asyncio.to_thread(hash_chunks, data, size)
+                    if chunk_list is None or chunk_list.startswith(found, at):
+                        return data, found
+                    wrong.add(source)
+                    for n in range(count := len(found) // HASH_BYTES):
+                        if chunk_list.startswith(found[n * HASH_BYTES :][:HASH_BYTES], at + n * HASH_BYTES):
+                            right[n] = data[n * size : (n + 1) * size]
+                    if len(right) == count:
+                        return b"".join(map(right.__getitem__, range(count))), chunk_list[at:][: len(found)]
             sources.sort(key=lambda each: each is source)
         return None
 

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import shutil
 import time
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,6 +26,7 @@ from weightline.common.config import OriginAccess
 from weightline.lab.cuts.switch import CUT_INBOUND
 from weightline.net.network import HOST_NETWORK
 from weightline.origin import disk, mirroring
+from weightline.origin.addresses import check_options
 from weightline.origin.layout import Claim
 from weightline.origin.process import serve
 from weightline.origin.store import Origin
@@ -153,6 +155,40 @@ async def test_a_file_is_lost_only_if_every_store_says_so(pair):
         assert failed.value.reason.code is code
 
 
+def _flip(store: StandInOrigin, at: int) -> None:
+    with store.holding(FILES["large"]).open("r+b") as file:
+        file.seek(at)
+        file.write(bytes([FILES["large"][at] ^ 1]))
+
+
+async def _has_large(store: Origin, claim: Claim) -> bool:
+    return bool(await mirroring.sound_copies(store, [claim.manifest.files[1]]))
+
+
+@pytest.mark.parametrize("has_holder", [False, True])
+async def test_a_copy_that_meets_rot_in_its_source_marks_that(pair, has_holder):
+    async def holder(file, offset, length):
+        return FILES[file.path][offset : offset + length]
+
+    claim, stores = await pair.save(), pair.stores()
+    _flip(pair.mirror, 100)
+    pair.origin.holding(FILES["large"]).unlink()
+    with nullcontext() if has_holder else pytest.raises(WeightlineError, match="no store or machine"):
+        await mirroring.copy_in(stores, claim, stores.every[::-1], [holder] * has_holder)
+    assert [await _has_large(each, claim) for each in stores.every] == [has_holder, False]
+
+
+async def test_stores_that_are_rotten_in_neighbouring_chunks_mend_each_other(pair):
+    claim, stores = await pair.save(), pair.stores()
+    _flip(pair.mirror, 100)
+    _flip(pair.origin, 100 + (large := claim.manifest.files[1]).chunk_bytes)
+    assert not await mirroring.sound_copies(stores, [large], [large.sha256])
+    for store in stores.every:
+        await mirroring.copy_in(store, claim, stores.every, [])
+    for store in (pair.origin, pair.mirror):
+        assert await read_all(store.writer(), claim.manifest.files) == FILES
+
+
 async def test_two_stores_that_are_rotten_in_different_places_mend_each_other(pair):
     claim, stores = await pair.save(), pair.stores()
     rot(pair.origin.holding(FILES["large"]))
@@ -226,3 +262,17 @@ async def test_a_second_folder_outlives_the_first_but_is_no_other_device(origin,
         assert await read_all(stores_at(url), files) == FILES
         with pytest.raises(WeightlineError, match="mount its disk"):
             await read_all(Origin(OriginAccess(url=url), HOST_NETWORK, token=origin.admin_token), files)
+
+
+@pytest.mark.parametrize(
+    ("option", "words"),
+    [
+        ({"endpoint": "https://me:hunter2@gateway:9000"}, "would reach every node"),
+        ({"timeout": "30s"}, "is not an option"),
+    ],
+)
+def test_an_option_with_a_password_or_for_the_http_client_is_refused(option, words):
+    check_options("mirror", "s3://spare", {"endpoint": "https://gateway:9000/a@b"})
+    with pytest.raises(WeightlineError, match=words) as refused:
+        check_options("mirror", "s3://spare", option)
+    assert "hunter2" not in str(refused.value)

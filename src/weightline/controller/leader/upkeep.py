@@ -289,7 +289,7 @@ class Upkeep:
                 )
         stored = await self.look(name)
         await self._record(replace(stored, problem=next(iter(problems), "")))
-        if ORIGIN not in known.whole_in and name in self._catalog.state.versions:
+        if ORIGIN not in {*known.whole_in} & {*stored.whole_in} and name in self._catalog.state.versions:
             await self._core.audit.examine(name)
 
     async def _copy_to(self, store: Origin, claim: Claim) -> bool:

@@ -1,0 +1,85 @@
+"""Single orders of damage to the origin and its mirror."""
+
+import asyncio
+import tempfile
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+from tests.support.simulation.clusters import simulate_surroundings
+from tests.support.simulation.fleet_stories import _view
+from tests.support.simulation.fleets import SimulatedSite
+from tests.support.simulation.mirrors import REGION, WithMirror
+from tests.support.simulation.purge_stories import _save
+from tests.support.simulation.storage import MemoryStore
+from tests.support.simulation.world import play
+from weightline.controller.leader import scrub
+from weightline.origin import layout
+
+Story = Callable[[WithMirror, SimulatedSite], Awaitable[None]]
+STORIES: dict[str, Story] = {}
+
+
+def story(told: Story) -> Story:
+    STORIES[told.__name__] = told
+    return told
+
+
+def tell(name: str) -> None:
+    class World(WithMirror):
+        async def run(self) -> None:
+            simulate_surroundings(self.rng)
+            self.now = asyncio.get_running_loop().time
+            site = await self.fleet.add("a", REGION, machines=0)
+            await asyncio.sleep(5)
+            await STORIES[name](self, site)
+
+    with tempfile.TemporaryDirectory(prefix="weightline-story-") as folder:
+        play(World(0, Path(folder)), name)
+
+
+def _copies(store: MemoryStore) -> list[str]:
+    return [key for key in store.objects if layout.copy_at(key)]
+
+
+def _rot(store: MemoryStore) -> None:
+    store.objects |= {key: bytes(len(store.objects[key])) for key in _copies(store)}
+
+
+async def _save_in_both(world: WithMirror, site: SimulatedSite) -> None:
+    await world._add_mirror(site)
+    await _save(world, site, "m:1")
+    await asyncio.sleep(30)
+    assert (await _view(site, "m:1")).mirrored
+
+
+@story
+async def the_scrub_finds_rot_with_no_mirror_and_no_holder(world: WithMirror, a: SimulatedSite) -> None:
+    await _save(world, a, "m:1")
+    _rot(world.store)
+    await asyncio.sleep(30)
+    assert not (await _view(a, "m:1")).origin_broken
+    scrub.SCRUB_AFTER_S = 0.0
+    await asyncio.sleep(30)
+    assert (await _view(a, "m:1")).origin_broken
+
+
+@story
+async def a_version_that_is_lost_here_and_rotten_there_is_named(world: WithMirror, a: SimulatedSite) -> None:
+    await _save_in_both(world, a)
+    _rot(world.mirror)
+    for key in _copies(world.store):
+        del world.store.objects[key]
+    await asyncio.sleep(60)
+    assert (await _view(a, "m:1")).origin_broken
+
+
+@story
+async def rot_that_a_new_mirrors_fill_meets_is_named(world: WithMirror, a: SimulatedSite) -> None:
+    await _save(world, a, "m:1")
+    await asyncio.sleep(5)
+    world.mirror.objects.clear()
+    _rot(world.store)
+    a.leader.core.audit._uncached = lambda _: []  # Its round would come to the version after hours.
+    await world._add_mirror(a)
+    await asyncio.sleep(30)
+    assert (await _view(a, "m:1")).origin_broken
