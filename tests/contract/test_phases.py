@@ -56,3 +56,18 @@ def test_every_phase_runs_and_counts(tmp_path, monkeypatch, capsys, first, optio
     assert capsys.readouterr().out.splitlines()[-1].startswith(closing)
     reported = [case for case in ElementTree.parse("all.xml").iter("testcase") if not len(case)]
     assert len(reported) == int(closing.split()[0])
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs two cores")
+def test_the_last_phase_inherits_the_cores_of_those_that_end(tmp_path, monkeypatch):
+    one, other, *_ = os.sched_getaffinity(0)
+    short, long = tmp_path / "test_short.py", tmp_path / "test_long.py"
+    waits = "import os, time\ndef test_it():\n    {}\n    while {}: time.sleep(0.05)"
+    short.write_text(
+        waits.format(f"assert os.sched_getaffinity(0) == {{{one}}}", "not os.path.exists('began')")
+    )
+    long.write_text(waits.format("open('began', 'w').close()", f"{one} not in os.sched_getaffinity(0)"))
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("PYTEST_ADDOPTS", "--timeout=90")
+    stage = [[Phase("short", [short], [one], 0, ())], [Phase("long", [long], [other], 1, ())]]
+    assert run([stage], []) == 0

@@ -13,10 +13,14 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import repeat
 from pathlib import Path
 from threading import Thread
 from xml.etree import ElementTree
+
+import psutil
 
 from tests.support.ordering import TESTS
 from weightline.common.cgroups import usable_cores
@@ -36,7 +40,7 @@ class Phase:
     workers: int
     options: Sequence[str]
     without: Sequence[Path] = ()
-    status: int | None = None
+    process: subprocess.Popen[str] | None = None
     seconds: float = 0
     suites: list[ElementTree.Element] = field(default_factory=list)
     """From its JUnit report."""
@@ -51,23 +55,37 @@ class Phase:
                 *(f"-n{self.workers}", *self.options, *options, f"--junitxml={report}"),
                 *(*(f"--ignore={path}" for path in self.without), *self.paths),
             ]
-            self.status = _run_by_lines(command)
+            self.process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True, errors="replace")
+            _relay_lines(self.process)
             if report.exists():
                 self.suites = list(ElementTree.parse(report).getroot())
         self.seconds = time.monotonic() - began
+
+    def spread_to(self, cores: Sequence[int]) -> None:
+        """Lets its processes use these cores too, if it is running."""
+        if self.process is None or self.process.returncode is not None:
+            return
+        with suppress(psutil.NoSuchProcess):
+            top = psutil.Process(self.process.pid)
+            for each in (top, *top.children(recursive=True)):
+                with suppress(psutil.NoSuchProcess, ProcessLookupError):
+                    for thread in each.threads():
+                        os.sched_setaffinity(thread.id, os.sched_getaffinity(thread.id).union(cores))
 
     def outcomes(self) -> list[tuple[str, str]]:
         """Each test's outcome and name. A phase that breaks down counts as a failed test."""
         cases = [case for suite in self.suites for case in suite.iter("testcase")]
         found = [(_outcome(case), f"{case.get('classname')}::{case.get('name')}") for case in cases]
         # 5 says that an option such as -k has left this phase no test.
-        if self.status not in (0, 5) and not any(outcome == "failed" for outcome, _ in found):
-            found.append(("failed", f"the phase {self.name}, whose pytest exited with {self.status}"))
+        if (status := self.process.returncode) not in (0, 5) and not any(
+            outcome == "failed" for outcome, _ in found
+        ):
+            found.append(("failed", f"the phase {self.name}, whose pytest exited with {status}"))
         return found
 
 
 Stage = list[list[Phase]]
-"""Sequences of phases. They run side by side, on different cores."""
+"""Sequences of phases. They run side by side, on different cores, which the last inherits as they end."""
 
 
 def plan(cores: Sequence[int]) -> list[Stage]:
@@ -75,22 +93,22 @@ def plan(cores: Sequence[int]) -> list[Stage]:
     units, simulations = TESTS / "unit", TESTS / "simulation"
     files = sorted(simulations.rglob("test_*.py"))
     pooled = [file for file in files if "simulation.running" in file.read_text()]
-    at_once = len(cores) // 4 // CORES_A_TIMED_SUITE
-    apart = at_once * CORES_A_TIMED_SUITE
-    few, most = cores[:apart] or cores, cores[apart:]
-    on_few = [
-        Phase("timed faults", timed, few, at_once or 1, BY_FILE),
-        Phase("units", [units], few, len(few), BY_TEST),
+    at_once = len(cores) // 16
+    first, second = at_once * CORES_A_TIMED_SUITE, at_once * CORES_A_TIMED_SUITE + len(cores) * 3 // 16
+    for_faults, for_others, for_seeds = (
+        (cores[:first], cores[first:second], cores[second:]) if at_once else [cores] * 3
+    )
+    faults = [
+        Phase("timed faults", timed, for_faults, at_once or 1, BY_FILE),
+        Phase("units", [units], for_faults, len(for_faults), BY_TEST),
     ]
-    on_most = [
-        # Each of these tests spreads its seeds over up to eight processes.
-        Phase("seeds", pooled, most, (len(most) + 3) // 4, BY_TEST),
-        Phase("other simulations", [simulations], most, len(most), BY_TEST, without=pooled),
-    ]
-    # A cluster is a dozen processes, which mostly wait. This phase takes whatever no other does.
+    others = [Phase("other simulations", [simulations], for_others, len(for_others), BY_TEST, without=pooled)]
+    # Each of these tests spreads its seeds over up to eight processes, which can use any further core.
+    seeds = [Phase("seeds", pooled, for_seeds, (len(for_seeds) + 3) // 4, BY_TEST)]
+    # A cluster is a dozen processes, which together use about a core. These get what no other phase does.
     taken = [units, simulations, *timed]
-    clusters = Phase("clusters", [TESTS], cores, len(cores) * 5 // 8 or 1, BY_FILE, without=taken)
-    return [[on_few, on_most] if apart else [on_few + on_most], [[clusters]]]
+    clusters = Phase("clusters", [TESTS], cores, len(cores) * 11 // 16 or 1, BY_FILE, without=taken)
+    return [[faults, others, seeds] if at_once else [faults + others + seeds], [[clusters]]]
 
 
 def run(stages: Sequence[Stage], options: Sequence[str]) -> int:
@@ -98,9 +116,15 @@ def run(stages: Sequence[Stage], options: Sequence[str]) -> int:
     parser.add_argument("--junitxml", "--junit-xml", help="gets one report for all phases")
     given, _ = parser.parse_known_args([*shlex.split(os.environ.get("PYTEST_ADDOPTS", "")), *options])
     began = time.monotonic()
+
+    def run_in_turn(sequence: list[Phase], heir: Phase) -> None:
+        for phase in sequence:
+            phase.run(options)
+        heir.spread_to(sequence[-1].cores)
+
     for stage in stages:
         with ThreadPoolExecutor(len(stage)) as threads:
-            list(threads.map(lambda phases: [phase.run(options) for phase in phases], stage))
+            list(threads.map(run_in_turn, stage, repeat(stage[-1][-1])))
     phases = [phase for stage in stages for sequence in stage for phase in sequence]
     if given.junitxml:
         report = ElementTree.Element("testsuites")
@@ -127,9 +151,8 @@ def _outcome(case: ElementTree.Element) -> str:
     return "passed"
 
 
-def _run_by_lines(command: Sequence[str | Path]) -> int:
-    """Passes on whole lines, so that two phases do not garble each other's."""
-    process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True, errors="replace")
+def _relay_lines(process: subprocess.Popen[str]) -> None:
+    """Passes on whole lines until it exits, so that two phases do not garble each other's."""
 
     def relay() -> None:
         for line in process.stdout:
@@ -139,7 +162,6 @@ def _run_by_lines(command: Sequence[str | Path]) -> int:
     relaying.start()
     process.wait()
     relaying.join(10)  # A process that a test has left behind may keep the pipe open.
-    return process.returncode
 
 
 if __name__ == "__main__":
