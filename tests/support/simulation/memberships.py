@@ -23,6 +23,7 @@ from weightline.origin import layout
 from weightline.origin.layout import Claim
 from weightline.records import commands
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reports import Presence
 from weightline.records.sites import Site
 from weightline.records.starts import StartSpec, State
 from weightline.sites import Call
@@ -278,6 +279,7 @@ class Memberships(Fleet):
             server = self._machine.agent.servers.get(start)
             assert server and not server.stopping, f"a server was stopped; {self.story}"
         await self.until(self._unadopted)
+        await self.until(self._unheard)
         await self.until(self.unlinked)
         await self._call(self.rng.choice(sorted(self.sites)), self.rng.choice(self.trusted), timeout_s=15.0)
         await self.until(self.unlinked)
@@ -293,6 +295,11 @@ class Memberships(Fleet):
                 return
             await asyncio.sleep(0.1)
         raise AssertionError(f"{problem}; {self.story}")
+
+    def _unheard(self) -> str | None:
+        """After a power cut the agent takes seconds to come back, which the next step must not be charged."""
+        leader = self.sites["home"].leader
+        return None if leader and leader.core.telemetry.presence("m0") is Presence.HEARD else "m0 is unheard"
 
     def _unadopted(self) -> str | None:
         starts = self.sites["home"].state.starts

@@ -62,6 +62,7 @@ def test_a_publisher_saves_its_teams_versions_and_can_do_nothing_more(lab, tmp_p
     assert [route.handler.__name__ for route in allowed] == [
         "get_version",
         "save_version",
+        "list_mirrors",
         "make_origin_pass",
     ]
 

@@ -365,7 +365,7 @@ def test_a_file_that_the_origin_has_lost_since_the_backup_still_shows_as_lost() 
         real.run("publish", "m:1", write_model(real.root / "source", {"a.bin": 1000}, "m"), "--warm", 0)
         backup = back_up(real, "backup")
         real.stop("origin")
-        for path in (real.root / "origin/data").rglob("*inline*"):
+        for path in (real.root / "origin").rglob("*inline*"):  # Its mirror loses it too.
             path.unlink()
         real.start("origin", "origin")
         eventually(lambda: client.verify(version="m:1") and client.get_version("m:1").origin_broken)
