@@ -21,6 +21,24 @@ In that later run, with other work on the host, the workers spent about 8,200 s 
 `tests/support/phases.py` has the plan. The last phase takes `tests/` less the paths of the others, so a new folder cannot be
 left out, and a test checks that each file is in exactly one phase. A phase whose pytest crashes counts as a failure.
 
+## Measured
+
+| Run, on 32 virtual cores | Simulations, units and timed faults | Clusters | Whole CI |
+|---|---|---|---|
+| 0.8.0, with 7,778 tests and other work on the host | | | 25 min 22 s |
+| The first plan, with 8,004 tests, while other work took 2 to 6 cores | 514 s | 573 s | 18 min 52 s |
+
+The first plan ran the seeds and then the other simulations on 24 cores, and gave the clusters 20 workers. It
+showed that the guess "clusters mostly wait" was wrong: each worker's cluster uses about one core, and
+the whole suite needs about 19,000 s of processor time. That is ten minutes on 32 cores even with no core idle.
+
+It also lost about a minute at the end of each of three phases, and one file took 405 s. So the simulations now run side by side, and
+the seeds inherit each core that comes free. The clusters have 24 workers, the quick contract tests come last, and three long files are
+shared out test by test. Those changes have yet to be timed.
+
+A run beside eight other busy sessions got under a third of the host, although they all had a lower priority, and one simulation hit
+its limit of 300 s. The cause was `sched_autogroup`. CI needs a host of its own.
+
 ## What could fail by chance
 
 | Cause | Change |

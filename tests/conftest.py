@@ -9,7 +9,7 @@ import pytest
 from hypothesis import settings
 
 from tests.support.clusters.local import Up
-from tests.support.ordering import turns
+from tests.support.ordering import ByFile, turns
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.disks import remove_tree
 
@@ -21,6 +21,10 @@ settings.load_profile("repeatable")
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     turn = turns({item.path for item in items})
     items.sort(key=lambda item: (turn[item.path], item.path))
+
+
+def pytest_xdist_make_scheduler(config: pytest.Config, log: object) -> ByFile | None:
+    return ByFile(config, log) if config.getvalue("dist") == "loadfile" else None
 
 
 @contextmanager

@@ -107,7 +107,7 @@ def plan(cores: Sequence[int]) -> list[Stage]:
     seeds = [Phase("seeds", pooled, for_seeds, (len(for_seeds) + 3) // 4, BY_TEST)]
     # A cluster is a dozen processes, which together use about a core. These get what no other phase does.
     taken = [units, simulations, *timed]
-    clusters = Phase("clusters", [TESTS], cores, len(cores) * 11 // 16 or 1, BY_FILE, without=taken)
+    clusters = Phase("clusters", [TESTS], cores, len(cores) * 3 // 4 or 1, BY_FILE, without=taken)
     return [[faults, others, seeds] if at_once else [faults + others + seeds], [[clusters]]]
 
 

@@ -2,7 +2,7 @@
 
 import re
 
-from tests.support.ordering import LONGEST, TESTS
+from tests.support.ordering import LONGEST, SPLIT, TESTS
 from tests.support.paths import REPOSITORY
 
 
@@ -19,4 +19,4 @@ def test_only_support_is_imported_from():
 
 
 def test_the_files_that_begin_first_exist():
-    assert [file for file in LONGEST if not file.exists()] == []
+    assert [file for file in (*LONGEST, *SPLIT) if not file.exists()] == []
