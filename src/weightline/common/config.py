@@ -43,7 +43,8 @@ class OriginAccess(Config, kw_only=True):
     token_file: FilePath | None = None
     """The file with the token for Weightline's own origin."""
     options: dict[str, str] = {}
-    """Options for a bucket, such as `region`. They are passed to obstore."""
+    """Options for a bucket, such as `region`, which are passed to obstore. With `checks_itself = "true"`,
+    which any store takes, a last copy is evicted without a read of that store."""
     ca_file: FilePath | None = None
     """The authority that signed the origin's certificate."""
 
@@ -248,7 +249,7 @@ class OriginConfig(Config, kw_only=True):
     mirror_dir: FilePath | None = None
     """A second folder, best on another disk. It is served as a mirror, at the origin's URL with `/mirror`."""
     bytes_per_s: Size | None = None
-    """A cap on all that it sends from each folder."""
+    """A cap on all that it sends from each folder, or reads there in order to hash it."""
     far: bool = False
     """Imitates object storage for measurements: late answers, and a limited rate on each connection."""
     gate_file: FilePath | None = None

@@ -39,6 +39,7 @@ from weightline.controller.surroundings import Surroundings
 from weightline.net.channel import Channel
 from weightline.net.pki.identity import Role
 from weightline.net.pki.tokens import TokenFile
+from weightline.origin.evidence import Evidence
 from weightline.origin.examiner import Examiner
 from weightline.origin.stores import Stores
 from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
@@ -142,12 +143,11 @@ class Core:
             self.sites, self._leadership.entrances, self.telemetry.flows, self._leadership.wake
         )
         self._other_versions = holders.other_versions
-        examiner = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
         self.departures = Departures(
             catalog,
             holders,
             self.audit,
-            examiner,
+            lambda: Evidence(self.origin, keeps_reads=True),
             self.telemetry.reports,
             clock.monotonic,
             self._submitter.submit,
@@ -168,8 +168,7 @@ class Core:
             self.recovery.saver_ids,
             self.retainer.hear_gate,
         )
-        for_guests = Examiner(self.origin.bucket, self.origin.copies, ranges_at_once=8)
-        proofs = Proofs(self.sites, self.names, for_guests, self.audit.look_into)
+        proofs = Proofs(self.sites, self.names, self.origin, self.audit.look_into)
         self._sessions.on_visited = Visitors(
             self.sites, self._sessions.revocations, self.telemetry, self._questions, self.names.make_known
         ).answer

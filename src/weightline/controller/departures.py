@@ -10,8 +10,7 @@ from weightline.catalog.archive import with_files
 from weightline.catalog.catalog import Catalog
 from weightline.controller.leader.audit import Audit
 from weightline.controller.sessions.holders import PATIENCE_S, SLOWEST_BYTES_PER_S, Holders
-from weightline.origin.examiner import Examiner
-from weightline.origin.proof import Prover
+from weightline.origin.evidence import Evidence
 from weightline.origin.tasks import in_parallel
 from weightline.policy.scheduler.machines import (
     at_stake_on,
@@ -50,7 +49,7 @@ Drain = Callable[[tuple[str, ...]], Awaitable[object]]
 class _Departure:
     """The check of some machines. It goes on between calls, since reading can take hours."""
 
-    prover: Prover
+    evidence: Evidence
     round: asyncio.Task[_Round] | None = None
     abandon: asyncio.TimerHandle | None = None
     idle_since: float = math.inf
@@ -72,7 +71,7 @@ class Departures:
         catalog: Catalog,
         holders: Holders,
         audit: Audit,
-        examiner: Examiner,
+        new_evidence: Callable[[], Evidence],
         reports: Mapping[str, Report],
         monotonic: Callable[[], float],
         submit: Callable[[Command], Awaitable[Outcome]],
@@ -81,7 +80,7 @@ class Departures:
         self._catalog = catalog
         self._holders = holders
         self._audit = audit
-        self._examiner = examiner
+        self._new_evidence = new_evidence
         self._reports = reports
         self._monotonic = monotonic
         self._departures: dict[frozenset[str], _Departure] = {}
@@ -180,7 +179,7 @@ class Departures:
         stale = self._monotonic() - COUNTS_FOR_S
         self._departures = {key: each for key, each in self._departures.items() if each.idle_since > stale}
         # What has been read counts until the other reads have ended, and for a while after.
-        departure = self._departures.setdefault(leaving, _Departure(Prover(self._examiner, keeps_reads=True)))
+        departure = self._departures.setdefault(leaving, _Departure(self._new_evidence()))
         if departure.round is None:
             departure.round = asyncio.create_task(self._check(leaving, departure))
             departure.idle_since = math.inf
@@ -249,7 +248,7 @@ class Departures:
                 return last_copy_refusal(machine, version, has)
             departure.unsettled[name] = machine
             try:
-                damage = await self._damage_at_origin(version, version.manifest.files, departure.prover)
+                damage = await self._damage_at_origin(version, version.manifest.files, departure.evidence)
             except WeightlineError as error:
                 message = (
                     f"{machine} {has} the last copy of {name}, and the origin cannot confirm that it has it: "
@@ -299,7 +298,7 @@ class Departures:
         if version.origin_broken:
             return last_copy_refusal(machine, version)
         try:
-            damage = await self._damage_at_origin(version, files, departure.prover)
+            damage = await self._damage_at_origin(version, files, departure.evidence)
         except WeightlineError as error:
             departure.unconfirmed.add(name)
             message = (
@@ -313,11 +312,11 @@ class Departures:
         return last_copy_refusal(machine, version)
 
     async def _damage_at_origin(
-        self, version: Version, files: Sequence[FileEntry], prover: Prover
+        self, version: Version, files: Sequence[FileEntry], evidence: Evidence
     ) -> list[Damage]:
         if is_guest(self._catalog.state.sites):
             return await self._audit.ask_trusted_site(version)
-        return await prover.look(files) or await prover.damage_in(files)
+        return await evidence.damage_in(files)
 
     async def _await_handover(self, name: str, leaving: Collection[str]) -> str | None:
         """Waits while a holder is taking over from these machines, and returns one that has."""

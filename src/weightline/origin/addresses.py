@@ -6,6 +6,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from weightline.origin.errors import is_panic
+from weightline.origin.providers import CHECKS_ITSELF
 from weightline.records.reasons import Code, WeightlineError
 
 _BUCKET_SCHEMES = ("s3", "gs", "az")
@@ -39,6 +40,10 @@ def check_options(role: str, url: str, options: dict[str, str]) -> None:
     from obstore.store import from_url
 
     for option, value in options.items():
+        if option == CHECKS_ITSELF:
+            if value not in ("true", "false"):
+                raise WeightlineError(Code.BAD_CONFIG, f"--{role}-option {option} is either true or false")
+            continue
         # Every token that may read, a team's too, is shown a mirror's options.
         has_login = role == "mirror" and _LOGIN.match(value)
         if has_login or any(word in option.lower() for word in _SECRET_WORDS):

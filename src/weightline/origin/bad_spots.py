@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 from weightline.origin import layout
 
-_DISK_ERRORS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA)
+DISK_ERRORS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA)
 _MENDED_BY_AN_UPLOAD = (f"{layout.DATA}/", f"{layout.FILES}/")
 
 log = logging.getLogger(__name__)
@@ -29,7 +29,7 @@ class BadSpots:
         try:
             yield
         except OSError as error:
-            if error.errno in _DISK_ERRORS:
+            if error.errno in DISK_ERRORS:
                 log.error("the disk cannot read %s near byte %d: %s", key, offset, error.strerror)
                 if key.startswith(_MENDED_BY_AN_UPLOAD):
                     self._spots[key] = offset, length

@@ -7,7 +7,8 @@ import random
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from datetime import timedelta
+from datetime import datetime, timedelta
+from functools import cached_property
 from importlib import import_module
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
@@ -34,7 +35,7 @@ from weightline.origin.errors import (
 )
 from weightline.origin.errors import Gone as Gone
 from weightline.origin.hedging import Hedger
-from weightline.origin.providers import Provider
+from weightline.origin.providers import CHECKS_ITSELF, Provider
 from weightline.origin.proxies import DIRECT, proxy_options
 from weightline.origin.request_limit import RequestLimit
 from weightline.records.reasons import Code, WeightlineError
@@ -120,9 +121,23 @@ class Bucket:
         options = Provider(scheme, self.access.options if scheme == self._scheme else {}).options_with(
             settings
         )
+        endpoint, own = Provider(scheme, options).endpoint, self.access.options
+        if CHECKS_ITSELF in own and not self.is_own and endpoint == Provider(self._scheme, own).endpoint:
+            options[CHECKS_ITSELF] = own[CHECKS_ITSELF]
         linked = Bucket(OriginAccess(url=url, options=options, ca_file=self.access.ca_file), self._network)
         linked._is_linked = True
         return linked
+
+    @property
+    def is_own(self) -> bool:
+        return not self._is_object_storage
+
+    @cached_property
+    def checks_itself(self) -> bool:
+        """Whether it keeps checksummed replicas, so that a read would find no rot."""
+        if (declared := self.access.options.get(CHECKS_ITSELF)) is not None:
+            return declared == "true"
+        return self._is_object_storage and Provider(self._scheme, self.access.options).is_real
 
     @property
     def answer_s(self) -> float:
@@ -148,8 +163,20 @@ class Bucket:
         return await self._hedger.first(request, reply_bytes, object_bytes)
 
     async def get(self, key: str) -> bytes:
+        return (await self.get_dated(key))[0]
+
+    async def get_dated(self, key: str) -> tuple[bytes, datetime]:
+        async def get() -> tuple[bytes, datetime]:
+            written_at = (reply := await self._request(key, {})).meta["last_modified"]
+            return bytes(await reply.bytes_async()), written_at
+
+        return await self._call(get)
+
+    async def call(self, key: str) -> bytes:
+        """A read that makes the own origin work, and so is not sent again merely because it is late."""
+
         async def get() -> bytes:
-            return bytes(await (await self._request(key, {})).bytes_async())
+            return bytes(await (await (await self._open()).get_async(key)).bytes_async())
 
         return await self._call(get)
 
@@ -220,12 +247,13 @@ class Bucket:
             raise Gone(f"has {reply.meta['size']} bytes instead of {size}")
         return reply
 
-    async def check_size(self, key: str, size: int, version: str | None = None) -> None:
+    async def check_size(self, key: str, size: int, version: str | None = None) -> "ObjectMeta":
         """Raises Gone unless it serves an object of that size. HEAD would pass an archived one."""
         with self._errors():
             async with asyncio.timeout(2 * _call_s()):
-                async for _ in self.stream(key, 0, 1, size, version, at_once=True):
-                    pass
+                meta = (reply := await self._open_range(key, 0, 1, size, version)).meta
+                await reply.bytes_async()
+        return meta
 
     async def pages(
         self, folder: str, after: str | None = None, keys: int = 0

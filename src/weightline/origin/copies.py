@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections.abc import Collection
 from contextlib import suppress
 from itertools import groupby, islice
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -14,6 +15,9 @@ from weightline.origin.layout import FILES, FORMAT, Kind, ObjectLink, Record, St
 from weightline.origin.listing import exists, is_beyond, just_before, whole_pages
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.reasons import WeightlineError
+
+if TYPE_CHECKING:
+    from obstore import ObjectMeta
 
 _FEW_FILES = 48
 _WITNESSES = 4
@@ -106,10 +110,10 @@ class Copies:
         except Gone:
             return False
 
-    async def check_served(self, place: Place, size: int) -> None:
+    async def check_served(self, place: Place, size: int) -> "ObjectMeta":
         """Raises Gone if the object is lost, and WeightlineError if that is not known."""
         try:
-            await place.bucket.check_size(place.key, size, place.version)
+            return await place.bucket.check_size(place.key, size, place.version)
         except Denied as denial:
             is_lost = False
             with suppress(Gone):  # A bucket that admits that of another object hides nothing.
@@ -138,7 +142,7 @@ class Copies:
         if copy.kind is Kind.INLINE:
             return Place(self._bucket, copy.key)
         if copy.kind is Kind.LINKED and copy.key not in self._links:
-            self._links[copy.key] = (await self._shared_record(copy)).link
+            await self._shared_record(copy)
         if (link := self._links.get(copy.key)) is None:
             return Place(self._bucket, data_key(copy.id))
         return Place(self._bucket_of(link), link.key, link.version)
@@ -154,4 +158,6 @@ class Copies:
             return Record(bytes.fromhex(copy.hash))
         if (record := Record.read(copy.digest, await self._bucket.get(copy.key))) is None:
             raise Gone("has a damaged chunk list")
+        if copy.kind is Kind.LINKED:
+            self._links[copy.key] = record.link
         return record

@@ -23,6 +23,10 @@ _SCAN_SHARE = 0.02
 """The most time that is spent on looking for files that were put back."""
 
 
+def etag_of(status: os.stat_result) -> str:
+    return f'"{status.st_ino:x}-{status.st_size:x}-{status.st_mtime_ns:x}"'
+
+
 class SharedFile(io.FileIO):
     """An object that several threads read. It closes with the last reference."""
 

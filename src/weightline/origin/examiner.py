@@ -7,16 +7,18 @@ a file whose damage is on record, since a backup of the origin may have been put
 
 import asyncio
 from collections import OrderedDict, defaultdict
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import partial
+from typing import NamedTuple
 
 from weightline.common.chunks import HASH_BYTES, Buffer, hash_chunks
 from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.checks import Ask, Checks, Haste
 from weightline.origin.copies import Copies, Place
 from weightline.origin.glance import still_there
-from weightline.origin.layout import Kind, StoredCopy, new_id
+from weightline.origin.layout import Kind, Record, StoredCopy, new_id
 from weightline.origin.read_window import ReadWindow
 from weightline.origin.tasks import in_parallel, together
 from weightline.records.limits import MAX_FILES
@@ -24,7 +26,7 @@ from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Damage
 
-_FILES_AT_ONCE = 16
+_FILES_AT_ONCE, _LOOKS_AT_ONCE = 16, 48
 _SOUND_REMEMBERED = 4 * MAX_FILES
 _RANGE_BYTES = 8 * 1024 * 1024
 _RANGE_S = 120.0
@@ -33,6 +35,13 @@ _RANGE_S = 120.0
 
 Proved = set[tuple[object, int]]
 """The ranges of a file that were read right: the object as it was then, and the offset."""
+
+
+class _How(NamedTuple):
+    ask: Ask
+    closely: bool = False
+    intact: Mapping[str, str] = {}
+    """As the own origin has just seen it."""
 
 
 class _WrongBytes(Exception):
@@ -57,6 +66,9 @@ class Examiner:
         self, bucket: Bucket, copies: Copies, may_mark: bool = True, ranges_at_once: int = 4
     ) -> None:
         self.on_read: Callable[[int], Awaitable[None]] = lambda count: asyncio.sleep(0)
+        self.on_hashed: Callable[[int], Awaitable[None]] | None = None
+        """Hears, in place of `on_read`, of the bytes that the own origin has read by itself."""
+        self.checks = Checks(bucket)
         self.is_fetching: Callable[[], bool] = lambda: False
         """Whether this machine needs its link for a fetch."""
         self._may_mark = may_mark
@@ -71,6 +83,8 @@ class Examiner:
         """By SHA-256: the bucket in which a file that was published in place was last found sound."""
         self._sound = OrderedDict[str, StoredCopy]()
         """By SHA-256: the copy that was last found sound."""
+        self._read_wrong: set[str] = set()
+        """The ids of the copies whose last read found wrong bytes, which a look may not show."""
         self._is_slow = False
         self._verdicts: dict[str, tuple[object, bool]] = {}
         """By the id of a doubtful copy: its ETag and date when it was last read, and whether it was right."""
@@ -82,18 +96,22 @@ class Examiner:
         closely: bool = False,
         known: Mapping[str, Damage] | None = None,
         proved: Mapping[str, Proved] = {},
+        haste: Haste = Haste.USUAL,
     ) -> list[Damage]:
         """The files that have no sound copy. It raises `Unfinished` unless all the others are sound.
 
         Sizes are compared and one byte is fetched, and the SHA-256s in `read` are read in full. `closely`
-        also checks each chunk list, and reads files of one chunk and those that were written again.
+        also checks each chunk list, and reads files of one chunk and those that were written again,
+        but no other file in a bucket that checks itself.
         `known` is the damage on record, by SHA-256. A close read skips what is in `proved`, and adds to it.
         """
         distinct = {file.sha256: file for file in reversed(files) if file.bytes}
+        ask, seen = Ask(haste), await self.checks.look({*distinct}) if closely and distinct else None
         try:
-            found = await self._copies.find(distinct)
+            found, intact = seen or (await self._copies.find(distinct), {})
         except Gone:
-            found = {}
+            found, intact = {}, {}
+        how = _How(ask, closely, intact)
         unknown: dict[str, WeightlineError] = {}
 
         async def examine(file: FileEntry) -> Damage | None:
@@ -103,12 +121,13 @@ class Examiner:
                     raise next(iter(unknown.values()))
                 doubt = (known or {}).get(file.sha256)
                 ranges = proved.get(file.sha256, set())
-                return await self._examine(file, copies, file.sha256 in read, closely, doubt, ranges)
+                return await self._examine(file, copies, file.sha256 in read, doubt, ranges, how)
             except WeightlineError as error:
                 unknown[file.sha256] = error
                 return None
 
-        findings = await in_parallel(examine, distinct.values(), _FILES_AT_ONCE)
+        width = _LOOKS_AT_ONCE if closely and not read else _FILES_AT_ONCE
+        findings = await in_parallel(examine, distinct.values(), width)
         damage = sorted(filter(None, findings), key=lambda each: each.path)
         if unknown:
             raise Unfinished(next(iter(unknown.values())), unknown.keys(), damage)
@@ -120,9 +139,19 @@ class Examiner:
         there = await still_there(self._bucket, self._copies, known)
         return [file for file in files if file.bytes and file.sha256 not in there]
 
-    async def confirms(self, copy: StoredCopy) -> bool:
+    async def need_no_read(self, files: Sequence[FileEntry]) -> bool:
+        """Whether the last look found them all in buckets that check themselves."""
+        copies = [self._sound.get(file.sha256) for file in files if file.bytes]
+        return all([copy and (await self._copies.place(copy)).bucket.checks_itself for copy in copies])
+
+    def were_hashed(self, files: Sequence[FileEntry], store: str) -> bool:
+        """Whether the copies that the last look found were read back there, and are in no doubt."""
+        copies = (self._sound.get(file.sha256) for file in files if file.bytes)
+        return all(c and store in c.hashed_in and not (c.unfit or c.id in self._read_wrong) for c in copies)
+
+    async def confirms(self, copy: StoredCopy, haste: Haste = Haste.USUAL) -> bool:
         """Reads one copy in full, and marks it if it is damaged."""
-        is_sound = not copy.bytes or await self._is_sound(copy, True, False, False, set())
+        is_sound = not copy.bytes or await self._is_sound(copy, True, False, set(), _How(Ask(haste)))
         if not is_sound and self._may_mark:
             await self._mark(copy)
         return is_sound
@@ -132,15 +161,15 @@ class Examiner:
         file: FileEntry,
         copies: list[StoredCopy],
         read: bool,
-        closely: bool,
         known: Damage | None,
         proved: Proved,
+        how: _How,
     ) -> Damage | None:
         marked, trouble = True, None
         for copy in copies:
             doubted = known is not None and not (known.newest and copy.id > known.newest and not copy.unfit)
             try:
-                if await self._is_sound(copy, read, closely, doubted, proved):
+                if await self._is_sound(copy, read, doubted, proved, how):
                     self._sound[file.sha256] = copy
                     self._sound.move_to_end(file.sha256)
                     if len(self._sound) > _SOUND_REMEMBERED:
@@ -158,66 +187,87 @@ class Examiner:
         newest = max([(known and known.newest) or new_id(), *(copy.id for copy in copies)])
         return Damage(file.path, file.sha256, marked, newest)
 
-    async def _is_sound(
-        self, copy: StoredCopy, read: bool, closely: bool, doubted: bool, proved: Proved
-    ) -> bool:
+    async def _is_sound(self, copy: StoredCopy, read: bool, doubted: bool, proved: Proved, how: _How) -> bool:
         try:
-            place = await self._copies.place(copy)
-            if copy.kind is Kind.INLINE and (read or closely) and not (copy.unfit or doubted):
-                return await self._reads_right(copy, place)
-            await self._check_served(copy, place)
-            if not (copy.unfit or doubted or closely):
-                return not read or await self._reads_right(copy, place)
-            head = asyncio.ensure_future(place.bucket.head(place.key, place.version))
-            recorded_at = asyncio.ensure_future(self._recorded_at(copy)) if closely else None
-            await together(*filter(None, (head, recorded_at)))
-            meta = head.result()
+            if how.closely and copy.kind is Kind.LINKED:
+                await self._copies.record(copy)
+            place, is_suspect = await self._copies.place(copy), copy.unfit or doubted
+            reads_right = partial(self._reads_right, copy, place, proved, how.ask)
+            read &= not (how.closely and place.bucket.checks_itself)
+            if copy.key in how.intact and not is_suspect:
+                return copy.kind is Kind.INLINE or not read or await reads_right(how.intact[copy.key])
+            if copy.kind is Kind.INLINE and (read or how.closely) and not is_suspect:
+                return await self._reads_right(copy, place, set(), how.ask)
+            served = asyncio.ensure_future(self._check_served(copy, place))
+            is_dated = how.closely and copy.kind is Kind.STORED and not read
+            recorded_at = asyncio.ensure_future(self._recorded_at(copy)) if is_dated else None
+            await together(*filter(None, (served, recorded_at)))
+            stamp = served.result()
             # An upload writes each once. Only a small file's bytes may land later, which costs one read.
-            rewritten = (
-                recorded_at and copy.kind is Kind.STORED and meta["last_modified"] > recorded_at.result()
-            )
-            stamp = meta["e_tag"], meta["last_modified"]
-            reads_right = partial(self._reads_right, copy, place, proved, (copy.id, stamp))
-            if not (copy.unfit or doubted or rewritten):
-                return not read or await reads_right()
+            if not (is_suspect or (recorded_at and stamp[1] > recorded_at.result())):
+                return not read or await reads_right(stamp)
             read_as, was_right = self._verdicts.get(copy.id, (None, False))
             if read or read_as != stamp or (doubted and was_right):
-                self._verdicts[copy.id] = stamp, await reads_right()
+                self._verdicts[copy.id] = stamp, await reads_right(stamp)
             return self._verdicts[copy.id][1]
         except Gone:
             return False
 
-    async def _check_served(self, copy: StoredCopy, place: Place) -> None:
-        await self._copies.check_served(place, copy.bytes)
+    async def _check_served(self, copy: StoredCopy, place: Place) -> tuple[object, datetime]:
+        """Returns its ETag and date."""
+        meta = await self._copies.check_served(place, copy.bytes)
         await self.on_read(1)
+        return meta["e_tag"], meta["last_modified"]
 
     async def _recorded_at(self, copy: StoredCopy) -> datetime:
         """Raises Gone unless the copy's chunk list is intact."""
-        head = asyncio.ensure_future(self._bucket.head(copy.key))
-        await together(head, self._copies.record(copy))
-        return head.result()["last_modified"]
+        content, written_at = await self._bucket.get_dated(copy.key)
+        if Record.read(copy.digest, content) is None:
+            raise Gone("has a damaged chunk list")
+        return written_at
 
     async def _reads_right(
-        self, copy: StoredCopy, place: Place, proved: Proved | None = None, state: object = None
+        self, copy: StoredCopy, place: Place, done: Proved, ask: Ask, stamp: object = None
     ) -> bool:
         """Raises Gone for what is missing, which unlike wrong bytes may be back at the next look."""
-        done = set() if proved is None else proved
+        state = copy.id, stamp
+
+        def unread() -> Iterator[int]:
+            return (start for start in range(0, copy.bytes, _RANGE_BYTES) if (state, start) not in done)
+
+        def compare(hashes: bytes, start: int) -> None:
+            if not chunk_list.startswith(hashes, start // copy.chunk_bytes * HASH_BYTES):
+                raise _WrongBytes
+
+        async def have_hashed(start: int) -> None:
+            """It leaves the rest unread if the store does not hash."""
+            while start < copy.bytes:
+                async with asyncio.timeout(_RANGE_S):
+                    if not (hashes := await self.checks.hashes(place.key, copy, start, ask)):
+                        return
+                compare(hashes, start)
+                stop = min(start + len(hashes) // HASH_BYTES * copy.chunk_bytes, copy.bytes)
+                begun = range(start - start % _RANGE_BYTES, stop, _RANGE_BYTES)
+                done.update((state, each) for each in begun if min(each + _RANGE_BYTES, copy.bytes) <= stop)
+                await (self.on_hashed or self.on_read)(stop - start)
+                start = stop
 
         async def check(start: int) -> None:
             length = min(_RANGE_BYTES, copy.bytes - start)
-            async with self._reading[place.bucket.access.url].turn(length):
+            async with self._reading[place.bucket.access.url].turn(length, ask.haste is Haste.START):
                 data = await self._read_range(place, start, length, copy.bytes)
                 hashes = await asyncio.to_thread(hash_chunks, data, copy.chunk_bytes)
-            if not chunk_list.startswith(hashes, start // copy.chunk_bytes * HASH_BYTES):
-                raise _WrongBytes
+            compare(hashes, start)
             done.add((state, start))
 
         try:
             async with asyncio.timeout(_RANGE_S):
                 chunk_list = (await self._copies.record(copy)).chunk_list
-            starts = (start for start in range(0, copy.bytes, _RANGE_BYTES) if (state, start) not in done)
-            await in_parallel(check, starts, self._ranges_at_once)
+            if place.bucket is self._bucket:
+                await have_hashed(next(unread(), copy.bytes))
+            await in_parallel(check, unread(), self._ranges_at_once)
         except _WrongBytes:
+            self._read_wrong.add(copy.id)
             return False
         except TimeoutError:
             message = f"{place.bucket.access.url} sends too slowly to be checked"
@@ -226,6 +276,7 @@ class Examiner:
             # A reply that breaks off says nothing of why. The next one may.
             await self._check_served(copy, place)
             raise
+        self._read_wrong.discard(copy.id)
         return True
 
     async def _read_range(self, place: Place, start: int, length: int, size: int) -> Buffer:

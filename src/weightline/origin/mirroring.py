@@ -14,6 +14,7 @@ from msgspec import msgpack
 from weightline.common.chunks import HASH_BYTES, MAX_CHUNK_BYTES, Buffer, digest_of, hash_chunks
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
+from weightline.origin.checks import Haste
 from weightline.origin.examiner import Examiner
 from weightline.origin.layout import Claim, Kind, Record, StoredCopy
 from weightline.origin.listing import exists, leave_witness, whole_sizes
@@ -60,7 +61,7 @@ async def sound_copies(
             if c.digest == file.digest and not (is_mirror and c.kind is Kind.LINKED)
         ]
         while copy := await store.copies.dependable(copies):
-            if file.sha256 not in read or await examiner.confirms(copy):
+            if file.sha256 not in read or await examiner.confirms(copy, Haste.AHEAD):
                 return copy
             copies.remove(copy)
         return None

@@ -2,10 +2,19 @@
 
 import json
 import os
+import re
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
+CHECKS_ITSELF = "checks_itself"
+"""The one option that is not obstore's. It says that the store finds and mends rot by itself."""
+_PROVIDERS_HOSTS = re.compile(
+    r"([\w.-]+\.)?(s3(-fips|-accelerate)?(\.dualstack)?([.-][a-z]{2}(-[a-z]+)+-\d)?(\.vpce)?\.amazonaws\.com"
+    r"(\.cn)?|storage\.googleapis\.com|(blob|dfs)\.core\.(windows\.net|usgovcloudapi\.net|chinacloudapi\.cn))"
+)
+"""Not all of amazonaws.com, where anybody's server may have a name."""
 _PREFIXES = {"s3": "aws_", "s3a": "aws_", "gs": "google_"}
 _SPELLINGS = {
     "endpoint": ("endpoint_url_s3", "endpoint_url", "endpoint", "storage_endpoint", "base_url"),
@@ -30,7 +39,7 @@ class Provider:
 
     def __init__(self, scheme: str, options: Mapping[str, str]) -> None:
         self._prefix = _PREFIXES.get(scheme, "azure_")
-        self._options = {key.lower(): value for key, value in options.items()}
+        self._options = {key.lower(): value for key, value in options.items() if key != CHECKS_ITSELF}
         given = {key.removeprefix(self._prefix) for key in self._options}
         if not given.isdisjoint(_SECRETS) and "skip_signature" not in given:
             # A variable that is meant for a public bucket must not turn these keys off.
@@ -51,6 +60,13 @@ class Provider:
         if self._prefix == "google_":
             return self.setting("base_url") or self.google_key.get("gcs_base_url")
         return self.setting("endpoint_url_s3", "endpoint_url", "endpoint", "storage_endpoint")
+
+    @property
+    def is_real(self) -> bool:
+        """Whether it is Amazon's, Google's or Microsoft's own service, and no other with its protocol."""
+        if self.flag("use_emulator", "storage_use_emulator", "object_store_use_emulator"):
+            return False
+        return not self.endpoint or bool(_PROVIDERS_HOSTS.fullmatch(urlsplit(self.endpoint).hostname or ""))
 
     @property
     def whereabouts(self) -> dict[str, str]:

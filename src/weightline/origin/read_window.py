@@ -26,13 +26,14 @@ class ReadWindow:
         self._is_fetching = is_fetching
         self._quickest_s = math.inf
         self._out: list[int] = []
-        self._line = asyncio.Lock()
+        self._lines = asyncio.Lock(), asyncio.Lock()
         self._ended = asyncio.Event()
 
     @asynccontextmanager
-    async def turn(self, length: int) -> AsyncIterator[None]:
-        async with self._line:
-            while not self._has_room(length):
+    async def turn(self, length: int, for_start: bool = False) -> AsyncIterator[None]:
+        """A read that a start waits for is as urgent as a fetch, and has the whole window at once."""
+        async with self._lines[for_start]:
+            while not self._has_room(length, for_start):
                 self._ended.clear()
                 await self._ended.wait()
             self._out.append(length)
@@ -50,6 +51,6 @@ class ReadWindow:
             has_queued = took_s > max(QUEUED_S, QUEUED_FACTOR * self._quickest_s * share)
             self.ranges = max(self.ranges / 2, 1) if has_queued else min(self.ranges + 1, self._most_ranges)
 
-    def _has_room(self, length: int) -> bool:
-        ranges = 1 if self._is_fetching() else self.ranges
+    def _has_room(self, length: int, for_start: bool) -> bool:
+        ranges = self._most_ranges if for_start else 1 if self._is_fetching() else self.ranges
         return len(self._out) < self._most_ranges and sum(self._out) + length <= ranges * self._range_bytes

@@ -13,6 +13,7 @@ from hmac import compare_digest
 from http import HTTPStatus
 from pathlib import Path
 
+from msgspec import msgpack
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Counter, generate_latest
 
 from weightline.common.config import OriginConfig
@@ -20,7 +21,9 @@ from weightline.common.rate_limiter import RateLimiter
 from weightline.net.pki.tokens import TokenFile, stamp_of, tokens_in
 from weightline.origin.bad_spots import BadSpots
 from weightline.origin.bucket import FEW_KEYS, PAGE_KEYS, STAND_IN_BUCKET
-from weightline.origin.disk import KEY
+from weightline.origin.checker import Checker
+from weightline.origin.checks import HASH, LOOK
+from weightline.origin.disk import KEY, etag_of
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
 from weightline.origin.known_stores import FOLDER_NOTE, device_of, open_store
 from weightline.origin.layout import DEVICE, WITNESS, copy_at, is_data, is_hint
@@ -47,7 +50,7 @@ log = logging.getLogger(__name__)
 def byte_counters(registry: CollectorRegistry) -> list[Counter]:
     return [
         Counter(f"weightline_origin_{way}_bytes_total", f"Bytes of objects {way} {whom}", registry=registry)
-        for way, whom in (("sent", "to readers"), ("received", "from writers"))
+        for way, whom in (("sent", "to readers"), ("received", "from writers"), ("hashed", "on request"))
     ]
 
 
@@ -68,7 +71,8 @@ class StandIn:
         turn_bytes = int(config.bytes_per_s * _TURN_S) if config.bytes_per_s else SEND_BYTES
         self._turn_bytes = min(max(1024, turn_bytes), SEND_BYTES // 2 if config.far else SEND_BYTES)
         self._metrics = CollectorRegistry()
-        self._sent, self._received = byte_counters(self._metrics)
+        self._sent, self._received, self._hashed = byte_counters(self._metrics)
+        self._checker = Checker(self._disk, self._bad_spots, self._pay_for_hashing)
 
     def answer(self, request: Request) -> Reply | None:
         try:
@@ -129,6 +133,8 @@ class StandIn:
         confined = holder if holder and self._sight.is_confined(holder) else None
         if bucket == STAND_IN_BUCKET and not key and request.command == "GET":
             return self._list(request, confined)
+        if bucket == STAND_IN_BUCKET and key.startswith((LOOK, HASH)) and request.command == "GET":
+            return self._check(key, confined)
         if bucket != STAND_IN_BUCKET or not KEY.fullmatch(key):
             raise _no_such_object()
         if _is_upload(request):
@@ -185,6 +191,25 @@ class StandIn:
             )
         return _xml("ListBucketResult", body)
 
+    def _check(self, call: str, confined: str | None) -> Reply:
+        def may_read(key: str) -> bool:
+            return (is_data(key) or bool(copy_at(key))) and (
+                not confined or self._sight.may_read(confined, key)
+            )
+
+        if call.startswith(HASH):
+            return Reply(200, msgpack.encode(self._checker.hash(call.removeprefix(HASH), may_read)))
+        seen = self._checker.look(call.removeprefix(LOOK), self._device)
+        if confined:
+            self._sight.note_listed(confined, seen.sizes)
+        return Reply(200, msgpack.encode(seen))
+
+    def _pay_for_hashing(self, count: int) -> None:
+        """A reader of the disk takes turns at the origin's rate, as a connection does."""
+        for at in range(0, count, self._turn_bytes):
+            time.sleep(max(self._limiter.reserve(min(self._turn_bytes, count - at)) - time.monotonic(), 0))
+        self._hashed.inc(count)
+
     def _get_hint(self, key: str, holder: str | None, own_only: bool) -> Reply:
         try:
             file, status = self._disk.open(key)
@@ -217,8 +242,10 @@ class StandIn:
         return None
 
     def _send(self, request: Request, key: str, descriptor: int, at: int, end: int) -> None:
-        connection_due = time.monotonic()
+        connection_due, is_fetch = time.monotonic(), is_data(key) and end > at + 1
         while at < end:
+            if is_fetch:
+                self._checker.fetched_at = time.monotonic()
             count = min(self._turn_bytes, end - at)
             connection_due += count / FAR_BYTES_PER_S if self._far else 0.0
             self._wait_for_turn(request, count, connection_due)
@@ -274,7 +301,7 @@ class StandIn:
     def _kept(self, key: str, created: bool | None) -> str:
         if created is False:
             raise Refusal(HTTPStatus.CONFLICT, "the object exists with other bytes, and is written only once")
-        return _etag(os.stat(self._disk.path(key)))
+        return etag_of(os.stat(self._disk.path(key)))
 
     def _blocks(self, request: Request, at: int) -> Iterator[tuple[int, memoryview]]:
         """The body's blocks, each with its offset in the object."""
@@ -309,11 +336,7 @@ def _read_tokens(path: str, stamp: object) -> list[str]:
 
 
 def _headers_of(status: os.stat_result) -> dict[str, str]:
-    return {"etag": _etag(status), "last-modified": formatdate(status.st_mtime, usegmt=True)}
-
-
-def _etag(status: os.stat_result) -> str:
-    return f'"{status.st_ino:x}-{status.st_size:x}-{status.st_mtime_ns:x}"'
+    return {"etag": etag_of(status), "last-modified": formatdate(status.st_mtime, usegmt=True)}
 
 
 def _xml(root: str, body: str, status: int = 200) -> Reply:

@@ -6,7 +6,7 @@ import logging
 import math
 import os
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
 from contextlib import aclosing, suppress
 from copy import copy as shallow_copy
 from typing import Any, Self
@@ -117,27 +117,8 @@ class Stores(Origin):
                 if claim and claim.taken.agrees_with(taken):
                     return claim, is_purged
         finally:
-            _drop(*asking)
+            drop(*asking)
         return None, False
-
-    async def hashed_apart(self, files: Sequence[FileEntry]) -> list[Origin]:
-        """Stores on different devices that answer, and have had their own copy of each file hashed."""
-        wanted = {file.sha256: file.digest for file in files if file.bytes}
-
-        async def device_of(store: Origin) -> str | None:
-            with suppress(Gone, WeightlineError, TimeoutError):
-                async with asyncio.timeout(ANSWER_S + len(wanted) / 1000):
-                    found, device = await asyncio.gather(store.copies.find(wanted), store.device())
-                for sha256, copies in found.items():
-                    fit = (each for each in copies if each.digest == wanted[sha256] and not each.unfit)
-                    if not any(store.id in each.hashed_in for each in fit):
-                        return None
-                return device
-            return None
-
-        stores = self.every if self._mirrors else []
-        devices = zip(await asyncio.gather(*map(device_of, stores)), stores, strict=True)
-        return list({device: store for device, store in reversed([*devices]) if device}.values())[::-1]
 
     def read(
         self,
@@ -169,7 +150,7 @@ class Stores(Origin):
                     except WeightlineError as error:
                         errors[store] = self._failed(store, file, error)
         finally:
-            _drop(*asking)
+            drop(*asking)
         raise self._cause(errors)
 
     async def prefer_right_copy(self, file: FileEntry, chunk: int) -> None:
@@ -249,7 +230,7 @@ class Stores(Origin):
                 yield piece
                 step = asyncio.ensure_future(anext(pieces, None))
         finally:
-            _drop(step, challenger)
+            drop(step, challenger)
 
     def _try_preferred(self, file: FileEntry, offset: int, length: int) -> None:
         """Reads a range there too, which nothing waits for."""
@@ -305,7 +286,7 @@ async def read_range(store: Origin, file: FileEntry, offset: int, length: int) -
     return whole[0] if len(whole) == 1 else b"".join(whole)
 
 
-def _drop(*tasks: "asyncio.Future[Any]") -> None:
+def drop(*tasks: "asyncio.Future[Any]") -> None:
     for task in tasks:
         task.cancel()
         task.add_done_callback(lambda ended: ended.cancelled() or ended.exception())

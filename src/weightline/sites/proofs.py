@@ -8,8 +8,10 @@ from hashlib import blake2b
 
 from msgspec.structs import replace
 
+from weightline.origin.evidence import Evidence, plain_examiner
 from weightline.origin.examiner import Examiner
-from weightline.origin.proof import Prover
+from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.policy.sites.places import may_hold, unknown_version
 from weightline.protocol.messages import Proving, ProvingTurn
 from weightline.records.base import Data
@@ -43,16 +45,15 @@ class Proofs:
         self,
         sites: Sites,
         names: SharedNames,
-        examiner: Examiner,
+        stores: Stores,
         look_into: Callable[[Collection[str]], Awaitable[object]],
     ) -> None:
         self._sites = sites
         self._home = sites.home
         self._names = names
         self._look_into = look_into
-        self._prover = Prover(examiner)
+        self._evidence = Evidence(stores, self._examiner_of)
         self._read_bytes = 0
-        examiner.on_read = self._count
         self._proving = Polled()
         self._reading = defaultdict[str, asyncio.Lock](asyncio.Lock)
         sites.serve(PROVE, self._prove_for_guest)
@@ -84,6 +85,11 @@ class Proofs:
             pass
         paths = {file.sha256: file.path for file in version.manifest.files}
         return [Damage(paths[each], each, marked=True) for each in turn.lost if each in paths]
+
+    def _examiner_of(self, store: Origin) -> Examiner:
+        examiner = plain_examiner(store)
+        examiner.on_read = self._count
+        return examiner
 
     async def _count(self, read_bytes: int) -> None:
         self._read_bytes += read_bytes
@@ -118,8 +124,6 @@ class Proofs:
         return Turn(lost=tuple(sorted(hashes.intersection(each.sha256 for each in damage))))
 
     async def _prove(self, files: Sequence[FileEntry], only_look: bool, _: Callable[[int], None]) -> Turn:
-        damage = await self._prover.look(files)
-        if not (damage or only_look):
-            damage = await self._prover.damage_in(files)
+        damage = await (self._evidence.look if only_look else self._evidence.damage_in)(files)
         await self._look_into(lost := tuple(each.sha256 for each in damage))
         return Turn(lost=lost) if lost else Turn(counts_s=0.0)

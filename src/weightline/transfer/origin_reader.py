@@ -17,11 +17,13 @@ from obstore.store import MemoryStore
 from weightline.common import threads
 from weightline.common.cgroups import usable_cores
 from weightline.origin.bucket import IDLE_S
+from weightline.origin.checks import Haste
+from weightline.origin.evidence import Evidence
 from weightline.origin.examiner import Examiner
 from weightline.origin.hedging import Hedger
 from weightline.origin.layout import purged_key
 from weightline.origin.listing import exists
-from weightline.origin.proof import Prover
+from weightline.origin.store import Origin
 from weightline.origin.stores import Stores
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.names import version_of
@@ -91,14 +93,11 @@ class OriginReader:
         self.origin = origin
         self.bodies = Hedger(margin=3, least_s=0.5, first_guess_s=1.0)
         """Repeats a range that is slow to arrive in full. The bucket repeats one that gets no answer."""
-        examiner = Examiner(origin.bucket, origin.copies, may_mark=False, ranges_at_once=PROOF_READS)
-        examiner.on_read = self._count_proof
-        examiner.is_fetching = lambda: bool(inbound and inbound.readers)
         self._inbound = inbound
-        self._prover = Prover(examiner)
-        self.ranges_proved = self._prover.ranges_read
-        self.proof_bytes = 0
-        """What has been read only to prove that the origin has it."""
+        self._evidence = Evidence(origin, self._examiner_of)
+        self.ranges_proved = self._evidence.ranges_read
+        self.proof_bytes = self.hashed_bytes = 0
+        """What has been read only to prove that a store has it, and what a store has hashed instead."""
         self.link_bytes_per_s = link_bytes_per_s or math.inf
         self._cores = cores
         self._booked_ns, self._book_at = 0, 0.0
@@ -123,10 +122,15 @@ class OriginReader:
         return asyncio.run_coroutine_threadsafe(read, self._loop)
 
     async def lost_among(
-        self, files: Sequence[FileEntry], read: bool, ahead: bool = False
+        self,
+        files: Sequence[FileEntry],
+        read: bool,
+        ahead: bool = False,
+        on_reading: Callable[[], object] = lambda: None,
     ) -> tuple[str, ...]:
-        """The SHA-256s that are missing or wrong at the origin. Call it from any event loop."""
-        examination = self._prover.damage_in(files, ahead) if read else self._prover.look(files)
+        """The SHA-256s that no store has right, by a look alone unless `read`. Any event loop may ask."""
+        haste = Haste.AHEAD if ahead else Haste.START
+        examination = self._evidence.damage_in(files, haste if read else None, on_reading)
         return tuple(each.sha256 for each in await asyncio.wrap_future(self.submit(examination)))
 
     async def claimed(self, version: str) -> Manifest | None:
@@ -198,6 +202,15 @@ class OriginReader:
         with self._lock:
             self._reads -= booked > 0
             self._bytes -= booked
+
+    def _examiner_of(self, store: Origin) -> Examiner:
+        examiner = Examiner(store.bucket, store.copies, may_mark=False, ranges_at_once=PROOF_READS)
+        examiner.on_read, examiner.on_hashed = self._count_proof, self._count_hashed
+        examiner.is_fetching = lambda: bool(self._inbound and self._inbound.readers)
+        return examiner
+
+    async def _count_hashed(self, count: int) -> None:
+        self.hashed_bytes += count
 
     async def _count_proof(self, count: int) -> None:
         while part := math.ceil(min(count, self.link_bytes_per_s * PROOF_SLICE_S)):

@@ -52,10 +52,15 @@ def test_a_link_whose_sync_has_failed_is_made_anew(tmp_path, monkeypatch):
     assert objects.keep("v1/a", objects.draft()) is True
 
 
-async def test_a_file_is_lost_for_as_long_as_the_disk_cannot_read_it(origin, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_read_whole", [False, True])
+async def test_a_file_is_lost_for_as_long_as_the_disk_cannot_read_it(
+    origin, tmp_path, monkeypatch, request, is_read_whole
+):
+    if is_read_whole:
+        request.getfixturevalue("whole_reads")
     writer = origin.writer()
     manifest = await save(writer, "m:1", write_folder(tmp_path / "m", {"w": noise(3_000_000)}))
-    sendfile, pread = os.sendfile, os.pread
+    sendfile, pread, preadv = os.sendfile, os.pread, os.preadv
 
     def check(offset: int, count: int) -> None:
         if offset <= 2_000_000 < offset + count:
@@ -69,6 +74,7 @@ async def test_a_file_is_lost_for_as_long_as_the_disk_cannot_read_it(origin, tmp
     with monkeypatch.context() as bad:
         bad.setattr(os, "sendfile", lambda to, fd, at, count: check(at, count) or sendfile(to, fd, at, count))
         bad.setattr(os, "pread", lambda fd, count, at: check(at, count) or pread(fd, count, at))
+        bad.setattr(os, "preadv", lambda fd, into, at: check(at, len(into[0])) or preadv(fd, into, at))
         assert await damage()
     assert not await damage()
 

@@ -4,7 +4,7 @@ import asyncio
 import errno
 import shutil
 import time
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -27,6 +27,7 @@ from weightline.lab.cuts.switch import CUT_INBOUND
 from weightline.net.network import HOST_NETWORK
 from weightline.origin import disk, mirroring
 from weightline.origin.addresses import check_options
+from weightline.origin.evidence import Evidence
 from weightline.origin.layout import Claim
 from weightline.origin.process import serve
 from weightline.origin.store import Origin
@@ -59,6 +60,13 @@ class Pair:
 
     async def sent(self) -> list[float]:
         return [await asyncio.to_thread(each.counter, "sent") for each in (self.origin, self.mirror)]
+
+
+async def needs_only_a_look(stores: Stores, files) -> bool:
+    with suppress(WeightlineError):
+        reads = []
+        return not await Evidence(stores).damage_in(files, on_reading=lambda: reads.append(1)) and not reads
+    return False
 
 
 @pytest.fixture
@@ -196,13 +204,13 @@ async def test_two_stores_that_are_rotten_in_different_places_mend_each_other(pa
         file.write(b"rot")
     for store in stores.every:
         await mirroring.hash_once(store, claim.manifest.files)
-    assert await stores.hashed_apart(claim.manifest.files) == []
+    assert not await needs_only_a_look(stores, claim.manifest.files)
     for store in stores.every:
         assert await mirroring.copy_in(store, claim, stores.every, [])
         await mirroring.hash_once(store, claim.manifest.files)
     for each in (pair.origin, pair.mirror):
         assert await read_all(each.writer(), claim.manifest.files) == FILES
-    assert await stores.hashed_apart(claim.manifest.files) == stores.every
+    assert await needs_only_a_look(stores, claim.manifest.files)
 
 
 @pytest.mark.parametrize("path", ["large", "small", "tiny"])
@@ -256,7 +264,9 @@ async def test_a_second_folder_outlives_the_first_but_is_no_other_device(origin,
         files = (await save(stores, "m:1", write_folder(tmp_path / "m", FILES))).files
         for store in stores.every:
             await mirroring.hash_once(store, files)
-        assert await stores.hashed_apart(files) == [stores]
+        assert not await needs_only_a_look(stores, files)
+        for store in stores.every:
+            assert store.id in (await store.copies.find([files[1].sha256]))[files[1].sha256][0].hashed_in
     shutil.rmtree(tmp_path / "one" / "objects")
     async with serve(config) as url:
         assert await read_all(stores_at(url), files) == FILES

@@ -7,6 +7,7 @@ import pytest
 from tests.support.origin.audits import rot
 from tests.support.origin.stand_in import noise, save, write_folder
 from weightline.origin import examiner, glance, proof
+from weightline.origin.checks import Haste
 from weightline.records.reasons import WeightlineError
 
 FILES = {f"w{n}": noise(2_000_000, n) for n in range(3)}
@@ -59,6 +60,6 @@ async def test_a_drains_read_counts_for_ten_minutes_at_most(origin, far):
 
 
 async def test_rot_that_follows_a_read_is_found_by_the_next_question(origin, far):
-    await far.prover.damage_in(far.files, ahead=True)
+    await far.prover.damage_in(far.files, Haste.AHEAD)
     rot(origin.holding(FILES["w1"]))
     assert await far.prover.damage_in(far.files)

@@ -10,6 +10,8 @@ from tests.support.origin.stand_in import noise, save, write_folder
 from weightline.origin import examiner, proof
 from weightline.records.reasons import Code, WeightlineError
 
+pytestmark = pytest.mark.usefixtures("whole_reads")
+
 RANGE = 8 * 2**20
 CONTENT = noise(2 * RANGE + 100_000)
 

@@ -8,8 +8,11 @@ import pytest
 from tests.support.origin.stand_in import noise, save, write_folder
 from weightline.origin import examiner
 from weightline.origin.bucket import Bucket
+from weightline.origin.checks import Ask
 from weightline.origin.copies import Place
 from weightline.records.reasons import WeightlineError
+
+pytestmark = pytest.mark.usefixtures("whole_reads")
 
 SIZE, PIECES = 3_000_000, 10
 
@@ -68,7 +71,7 @@ async def test_a_bucket_that_trickles_holds_up_no_read_of_another(origin, tmp_pa
 
     (copy,) = (await writer.copies.find([far[0].sha256]))[far[0].sha256]
     elsewhere = SimpleNamespace(access=SimpleNamespace(url="s3://far"), stream=trickle)
-    slow = asyncio.create_task(reader._reads_right(copy, Place(elsewhere, "w")))
+    slow = asyncio.create_task(reader._reads_right(copy, Place(elsewhere, "w"), set(), Ask()))
     await begun.wait()
     try:
         assert await asyncio.wait_for(reader.damage_in(near, {near[0].sha256}), 20) == []

@@ -6,10 +6,13 @@ from typing import Any
 
 import pytest
 
-from tests.support.origin.stand_in import noise
+from tests.support.origin.stand_in import noise, whole_reads_fixture
 from tests.support.transfer.rig import Model, Rig
 from weightline.origin import examiner
 from weightline.origin.read_window import ReadWindow
+
+__all__ = ["whole_reads_fixture"]
+pytestmark = pytest.mark.usefixtures("whole_reads")
 
 
 async def test_a_proof_is_charged_to_the_link(rig: Rig, model: Model) -> None:
@@ -21,8 +24,9 @@ async def test_a_proof_is_charged_to_the_link(rig: Rig, model: Model) -> None:
     assert time.monotonic() - began_at > 0.9
 
 
-async def test_a_proof_has_one_range_in_flight_while_its_machine_fetches(
-    rig: Rig, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize(("ahead", "width"), [(True, 1), (False, 16)])
+async def test_a_proof_has_one_range_in_flight_while_its_machine_fetches_unless_a_start_waits(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, ahead: bool, width: int
 ) -> None:
     monkeypatch.setattr(examiner, "_RANGE_BYTES", 65536)
     model, out, most = await rig.publish({"w": noise(40 * 65536)}), [], []
@@ -38,8 +42,8 @@ async def test_a_proof_has_one_range_in_flight_while_its_machine_fetches(
     monkeypatch.setattr(examiner.Examiner, "_read_range", counted)
     context = (await rig.machine()).transfers.context
     context.inbound.readers.add("a stripe")
-    assert not await context.origin_reader.lost_among(model.manifest.files, read=True)
-    assert most == [1] * 40
+    assert not await context.origin_reader.lost_among(model.manifest.files, read=True, ahead=ahead)
+    assert len(most) == 40 and max(most) == max(most[:width]) == width
 
 
 @pytest.mark.parametrize(

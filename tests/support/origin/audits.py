@@ -14,8 +14,10 @@ from tests.support.origin.stand_in import noise, save, write_folder
 from weightline.controller.departures import Departures
 from weightline.controller.leader.audit import Audit
 from weightline.controller.sessions.holders import Holders
+from weightline.origin.evidence import Evidence
 from weightline.origin.examiner import Examiner
 from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.policy.scheduler import machines, versions
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.protocol.messages import Answer
@@ -83,9 +85,12 @@ class Fleet(Controllers):
         self.holders = Holders(self.catalog, telemetry, self._ask, origin)
         self.examiner = Examiner(origin.bucket, origin.copies)
         self.departures = Departures(
-            self.catalog, self.holders, self.leader, self.examiner, self.reports, time.monotonic, AsyncMock()
+            self.catalog, self.holders, self.leader, self._evidence, self.reports, time.monotonic, AsyncMock()
         )
         self.cache.listen(Machine, lambda old, new: self.departures.catalog_changed([(old, new)]))
+
+    def _evidence(self) -> Evidence:
+        return Evidence(Stores(self.origin.bucket.access), lambda _: self.examiner, keeps_reads=True)
 
     def add(self, name: str, *held: str, condition: str = "sound", remains: tuple[str, ...] = ()) -> None:
         duty = Duty.DRAINING if condition == "draining" else Duty.ACTIVE

@@ -17,6 +17,7 @@ from weightline.common import config as configuration
 from weightline.common.config import OriginAccess, OriginConfig, Tokens
 from weightline.lab.cuts.origin import SwitchedOrigin
 from weightline.net.network import HOST_NETWORK, Network
+from weightline.origin import server
 from weightline.origin.layout import Claim
 from weightline.origin.process import serve
 from weightline.origin.store import Origin
@@ -92,6 +93,13 @@ async def origin_in_loop(folder: Path, **settings: object) -> AsyncIterator[Stan
 async def origin_fixture(tmp_path: Path) -> AsyncIterator[StandInOrigin]:
     async with origin_in_loop(tmp_path / "origin") as running:
         yield running
+
+
+@pytest.fixture(name="whole_reads")
+def whole_reads_fixture(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The origin answers as one of release 0.8.0 does, which neither looks nor hashes for its callers."""
+    monkeypatch.setattr(server, "LOOK", "no key")
+    monkeypatch.setattr(server, "HASH", "no key")
 
 
 @contextmanager

@@ -14,8 +14,11 @@ from types import SimpleNamespace
 from tests.support.agent.fake_agent import manifest_of
 from tests.support.agent.fake_disk import Weights
 from tests.support.policy.custody import MB, Cluster
+from weightline.common.config import OriginAccess
 from weightline.controller.departures import Departures
 from weightline.controller.sessions.holders import Holders
+from weightline.origin.evidence import Evidence
+from weightline.origin.stores import Stores
 from weightline.policy.agent import events, layout
 from weightline.policy.agent.leases import RECENT_S
 from weightline.policy.state import Transition
@@ -72,8 +75,15 @@ class World(Cluster):
         self.holders_of = Holders(self, self, self.vouch, SimpleNamespace(claims_beyond=self.no_claims))
         self.cluster = "only"
         audit = SimpleNamespace(look_into=lambda _: asyncio.sleep(0))
+        stores = Stores(OriginAccess(url="https://origin"))
         self.departures = Departures(
-            self, self.holders_of, audit, self, self.reports, self.loop.time, self.decide
+            self,
+            self.holders_of,
+            audit,
+            lambda: Evidence(stores, lambda _: self, keeps_reads=True),
+            self.reports,
+            self.loop.time,
+            self.decide,
         )
         self.on_change = self.committed
 
@@ -116,13 +126,19 @@ class World(Cluster):
             await asyncio.sleep(0.5)
         return Answer(0, checked=given[0].checked, damaged=given[0].damaged)
 
-    async def damage_in(self, files: list[FileEntry], read, closely, proved) -> list[Damage]:
+    async def damage_in(self, files: list[FileEntry], read, closely, proved, haste) -> list[Damage]:
         """It stands in for the examiner of the origin."""
         await asyncio.sleep(2 * bool(read))
         if self.origin_is_away:
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "it does not answer")
         self.excuse([file for file in files if file.digest not in self.lost])
         return [Damage(file.path, file.sha256, True) for file in files if file.digest in self.lost]
+
+    async def need_no_read(self, _: list[FileEntry]) -> bool:
+        return False
+
+    def were_hashed(self, *_: object) -> bool:
+        return False
 
     def answer(self, name: str) -> bool:
         reads = len(self.origin_reads)

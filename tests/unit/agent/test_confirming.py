@@ -19,7 +19,7 @@ MODEL = manifest_of("m:1", w=140 * 10**9)
 async def agent(monkeypatch):
     monkeypatch.setattr(confirming, "REPORT_EVERY_S", 0.01)
     origin = SimpleNamespace(lost_among=AsyncMock(return_value=()), claimed=AsyncMock(return_value=MODEL))
-    origin.proof_bytes, origin.ranges_proved = 0, lambda _: 0
+    origin.proof_bytes, origin.hashed_bytes, origin.ranges_proved = 0, 0, lambda _: 0
     events, tasks = asyncio.Queue(), []
 
     def send(asked) -> bool:
@@ -79,7 +79,7 @@ async def test_a_disk_that_cannot_wait_gives_up_a_purged_copy_unless_another_ver
 async def test_where_a_read_has_found_rot_no_look_counts_until_a_read_has_found_it_gone(agent):
     is_rotten, reads, heard = True, [], []
 
-    async def lost_among(_, read, ahead):
+    async def lost_among(_, read, **__):
         reads.append(read)
         return ("w",) * (read and is_rotten)
 
@@ -107,6 +107,20 @@ async def test_a_long_first_look_at_an_origin_that_answers_is_progress(agent):
     assert isinstance(event, Confirming) and event.read_bytes
 
 
+async def test_what_the_origin_hashes_by_itself_is_progress(agent):
+    async def hash_a_little(*_, **__):
+        agent.origin.hashed_bytes += 7
+        await asyncio.Event().wait()
+
+    agent.origin.lost_among = hash_a_little
+    assert await agent.first(bool) == Confirming("m:1", 7)
+
+
+async def test_the_look_is_not_made_twice(agent):
+    await agent.first(is_answer)
+    assert [call.kwargs["read"] for call in agent.origin.lost_among.call_args_list] == [True]
+
+
 async def test_a_controller_that_is_slow_to_answer_is_not_blamed_on_the_origin(agent, monkeypatch):
     monkeypatch.setattr(confirming, "CONTROLLER_S", 600)
     agent.controller = lambda number: Needed(number + 1, ())  # It answers only another question.
@@ -129,7 +143,8 @@ async def test_a_word_that_has_waited_for_a_paused_agent_does_not_count(agent, m
     read = asyncio.Event()
 
     async def lost_among(*_, **options):
-        return await read.wait() and () if options["read"] else ()
+        options["on_reading"]()
+        return await read.wait() and ()
 
     agent.origin.lost_among = lost_among
     await agent.first(bool)

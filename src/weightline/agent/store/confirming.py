@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import threading
 import time
 from collections.abc import Callable, Sequence
 
@@ -106,17 +107,14 @@ class Confirmations:
         return LookedElsewhere(order.version, problem=_PURGED) if answer.lost else answer
 
     async def _read(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
-        version, files, before = order.version, needed.files, self._origin.proof_bytes
+        version, files, before = order.version, needed.files, self._checked_bytes()
         if not files:
             return LookedElsewhere(version)
         if needed.proved_by == "trusted_site":
             return await self._await_trusted_site(order, needed)
         hashes, began_at = {file.sha256 for file in files}, time.monotonic()
-        # A look finds most losses, and an origin that is away, before a read that may be long.
-        lost = await self._lost_among(order, files, before, read=False)
-        if not lost and (hashes & self._found_lost or not order.only_look):
-            self._report(version, files, before)
-            lost = await self._lost_among(order, files, before, read=True)
+        read = bool(hashes & self._found_lost) or not order.only_look
+        if not (lost := await self._lost_among(order, files, before, read)):
             self._found_lost -= hashes
         self._found_lost.update(lost)
         return LookedElsewhere(
@@ -138,16 +136,18 @@ class Confirmations:
     async def _lost_among(
         self, order: ConfirmElsewhere, files: Sequence[FileEntry], before: int, read: bool
     ) -> tuple[str, ...]:
-        looking = asyncio.create_task(self._origin.lost_among(files, read=read, ahead=order.ahead))
+        reading = threading.Event()
+        looking = asyncio.create_task(
+            self._origin.lost_among(files, read=read, ahead=order.ahead, on_reading=reading.set)
+        )
         try:
             while not (await asyncio.wait([looking], timeout=REPORT_EVERY_S))[0]:
                 # A look at thousands of files is progress too.
-                if read or self._origin.proof_bytes > before:
-                    self._report(order.version, files, before)
+                if (count := self._checked_bytes() - before) or reading.is_set():
+                    self._emit(Confirming(order.version, count, self._origin.ranges_proved(files)))
             return looking.result()
         finally:
             looking.cancel()
 
-    def _report(self, version: str, files: Sequence[FileEntry], before: int) -> None:
-        read_bytes = self._origin.proof_bytes - before
-        self._emit(Confirming(version, read_bytes, self._origin.ranges_proved(files)))
+    def _checked_bytes(self) -> int:
+        return self._origin.proof_bytes + self._origin.hashed_bytes

@@ -1,0 +1,150 @@
+"""The own origin's side of checks.py. It reads the disk itself, since the page cache would hide rot."""
+
+import fcntl
+import math
+import mmap
+import os
+import re
+import sys
+import threading
+import time
+from collections import OrderedDict
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
+from http import HTTPStatus
+
+from weightline.common.chunks import hash_chunks
+from weightline.origin.bad_spots import DISK_ERRORS, BadSpots
+from weightline.origin.checks import FILES_A_LOOK, Hashed, Seen
+from weightline.origin.disk import ObjectFiles, etag_of
+from weightline.origin.http_server import Refusal
+from weightline.origin.layout import FILES, Kind, Record, StoredCopy, copies_in, data_key
+from weightline.origin.vetting import MAX_RECORD_BYTES
+
+ANSWER_S = 1.0
+"""It answers after so long with the hashes that it has, so callers see progress and need no patience."""
+READERS, LOOKS_AT_ONCE, MOST_QUEUED, REMEMBERED = 4, 8, 1024, 65_536
+ABANDONED_S = 3.0
+FETCHING_S, AHEAD_SHARE = 0.25, 0.1
+"""For so long after it has sent weights, reads that nobody waits for get this share of one reader's time."""
+_LOOK = re.compile(rf"(?:[0-9a-f]{{64}}){{1,{FILES_A_LOOK}}}")
+_HASH = re.compile(
+    rf"({'|'.join(str(2**n) for n in range(16, 24))})\.(\d{{1,9}})\.(\d{{1,9}})\.(\d{{1,12}})\.([01])/(.+)"
+)
+_Chunk = tuple[tuple[str, str, int], int]
+"""An object's key, ETag and size of chunks, and a chunk's number."""
+
+
+class Checker:
+    """Safe across threads. It keeps nothing that a later question could be answered from."""
+
+    def __init__(self, disk: ObjectFiles, bad_spots: BadSpots, pay: Callable[[int], None]) -> None:
+        """`pay` waits until so many bytes may be read."""
+        self.fetched_at = -math.inf
+        self._disk, self._bad_spots, self._pay = disk, bad_spots, pay
+        self._readers = {False: ThreadPoolExecutor(READERS, "hash"), True: ThreadPoolExecutor(1, "hash")}
+        self._queued: dict[bool, dict[_Chunk, tuple[Future[None], float]]] = {False: {}, True: {}}
+        """By whether nobody waits: each read, and when it was last asked for."""
+        self._hashed = OrderedDict[_Chunk, tuple[float, bytes]]()
+        """When each chunk's last read began, and its hash."""
+        self._lock, self._looking = threading.Lock(), threading.Semaphore(LOOKS_AT_ONCE)
+
+    def look(self, hashes: str, device: str) -> Seen:
+        if not _LOOK.fullmatch(hashes):
+            raise Refusal(HTTPStatus.BAD_REQUEST, f"name 1 to {FILES_A_LOOK} files by their SHA-256s")
+        with self._looking:
+            folders = (f"{FILES}/{hashes[at : at + 64]}/" for at in range(0, len(hashes), 64))
+            listed = (each for folder in folders for each in self._disk.list(folder, "", sys.maxsize))
+            sizes, intact = {key: status.st_size for key, status in listed}, {}
+            for best, *_ in copies_in(sizes).values():
+                with suppress(OSError):  # The caller finds out why.
+                    if best.kind is not Kind.LINKED and (etag := self._etag_if_intact(best)):
+                        intact[best.key] = etag
+        return Seen(device, sizes, intact)
+
+    def _etag_if_intact(self, copy: StoredCopy) -> str | None:
+        key = copy.key if copy.kind is Kind.INLINE else data_key(copy.id)
+        (file, data), recorded = self._disk.open(key), self._disk.open(copy.key)[1]
+        is_rewritten = int(data.st_mtime) > int(recorded.st_mtime)
+        if data.st_size != copy.bytes or is_rewritten or self._bad_spots.is_unreadable(key, file.fileno()):
+            return None
+        content = _from_disk(self._disk.path(copy.key), 0, min(recorded.st_size, MAX_RECORD_BYTES))
+        if copy.kind is Kind.INLINE:
+            return etag_of(data) if hash_chunks(content, copy.chunk_bytes).hex() == copy.hash else None
+        return etag_of(data) if Record.read(copy.digest, bytes(content)) else None
+
+    def hash(self, call: str, may_read: Callable[[str], bool]) -> Hashed:
+        if not (asked := _HASH.fullmatch(call)):
+            raise Refusal(HTTPStatus.BAD_REQUEST, "the request for hashes is malformed")
+        (chunk_bytes, index, count, age_ms, is_ahead), key = map(int, asked.groups()[:5]), asked[6]
+        asked_at, until = time.monotonic() - age_ms / 1000, time.monotonic() + ANSWER_S
+        try:
+            if not may_read(key):
+                return Hashed(None)
+            status, hashes = self._disk.open(key)[1], bytearray()
+            whole, end = (
+                (key, etag_of(status), chunk_bytes),
+                min(index + count, -(-status.st_size // chunk_bytes)),
+            )
+            while index < end and time.monotonic() < until:
+                chunks = [(whole, each) for each in range(index, min(index + READERS, end))]
+                found, *_ = [self._hash_or_read(chunk, asked_at, bool(is_ahead)) for chunk in chunks]
+                if isinstance(found, bytes):
+                    hashes += found
+                    index += 1
+                elif wait([found], until - time.monotonic()).done:
+                    found.result()
+        except OSError as error:
+            if isinstance(error, FileNotFoundError) or error.errno in DISK_ERRORS:
+                return Hashed(None)
+            raise
+        return Hashed(status.st_size, bytes(hashes))
+
+    def _hash_or_read(self, chunk: _Chunk, asked_at: float, is_ahead: bool) -> bytes | Future[None]:
+        """Callers share each read that began after they asked. With a full queue, no read begins."""
+        with self._lock:
+            read_at, found = self._hashed.get(chunk, (-math.inf, b""))
+            if read_at >= asked_at:
+                return found
+            if chunk in (queued := self._queued[is_ahead]):
+                read = queued[chunk][0]
+            elif len(queued) < MOST_QUEUED:
+                read = self._readers[is_ahead].submit(self._read, chunk, is_ahead)
+            else:
+                return Future()
+            queued[chunk] = read, time.monotonic()
+            return read
+
+    def _read(self, chunk: _Chunk, is_ahead: bool) -> None:
+        (key, _, length), began_at = chunk[0], time.monotonic()
+        try:
+            with self._lock:
+                if began_at > self._queued[is_ahead][chunk][1] + ABANDONED_S:
+                    return
+            with self._bad_spots.watching(key, offset := chunk[1] * length, length):
+                data = _from_disk(self._disk.path(key), offset, length)
+            self._pay(len(data))
+            found = began_at, hash_chunks(data, length)
+            if is_ahead and began_at < self.fetched_at + FETCHING_S:
+                time.sleep(min((time.monotonic() - began_at) * (1 / AHEAD_SHARE - 1), ANSWER_S))
+            with self._lock:
+                self._hashed[chunk] = found
+                self._hashed.move_to_end(chunk)
+                if len(self._hashed) > REMEMBERED:
+                    self._hashed.popitem(last=False)
+        finally:
+            with self._lock:
+                del self._queued[is_ahead][chunk]
+
+
+def _from_disk(path: str, offset: int, length: int) -> memoryview:
+    """The offset is a multiple of the page size, and so is the length unless it reaches the file's end."""
+    with open(path, "rb", buffering=0) as file:
+        try:
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
+        except OSError:
+            os.posix_fadvise(file.fileno(), offset, length, os.POSIX_FADV_DONTNEED)
+        pages = max(math.ceil(length / mmap.PAGESIZE), 1)
+        buffer = memoryview(mmap.mmap(-1, pages * mmap.PAGESIZE, mmap.MAP_PRIVATE))
+        return buffer[: os.preadv(file.fileno(), [buffer], offset)]
