@@ -21,6 +21,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [charging-the-checks](charging-the-checks.md) | Custody in the simulator, the circles that it found, and wasting less on bursts | |
 | [custody](custody.md) | Leases, and evicting with no read in front of a start | Reading ahead, by [reserve](reserve.md) |
 | [reserve](reserve.md) | Keeping room, beginning a fetch ahead of its victims, and what each gains | |
+| [custody](custody.md) | Leases, and evicting with no read in front of a start | |
+| [evidence](evidence.md) | What each kind of store must show before a last copy goes, and hashing at the origin | |
 | [mirrors](mirrors.md) | A second store: who knows of it, which store a fetch reads, and what a purge clears | |
 | [attachments](attachments.md) | Records for 10,000 adapters, handing them over in a roll, and what routers are told | |
 | [groups](groups.md) | What stands for a replica of several machines, and how one is replaced | |
