@@ -10,6 +10,7 @@ from weightline.common.waiting import within
 from weightline.net.channel import split_address
 from weightline.net.listening import listening_socket
 from weightline.policy.agent import AgentState
+from weightline.records.custody import CustodyReport
 from weightline.records.reports import Phase
 from weightline.transfer.service import Transfers
 
@@ -39,11 +40,12 @@ def samples(state: AgentState, transfers: Transfers, connected: bool) -> Iterato
         {p: work[p] for p in (Phase.WAITING, Phase.FETCHING, Phase.VERIFYING)}
         | {"custody": state.custodian.reads_due + len(state.store.last_copies.spare())},
     )
+    reserve = state.store.reserve
     yield "custody_copies", "Copies that the fleet relies on", len(state.store.leases.custody)
     yield (
         "room_ready",
-        "Whether the largest version fits without a last copy's room",
-        state.store.reserve.ready_bytes is None,
+        "Whether a fetch would begin at once, since the reserve is there",
+        CustodyReport(ready_bytes=reserve.ready_bytes, reserve_bytes=reserve.bytes).can_begin(),
     )
     yield "fetched_bytes_total", "Received from peers and the origin", transfers.fetched_bytes
     yield "wire_bytes_total", "What the fetched bytes took on the link", state.wire_bytes

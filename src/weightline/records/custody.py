@@ -1,5 +1,7 @@
 """Which copies of a version the fleet relies on, so that the others may go without a question."""
 
+from math import inf
+
 from weightline.records.base import Data
 
 CUSTODIANS = 3
@@ -111,6 +113,6 @@ class CustodyReport(Data):
     reserve_bytes: int = 0
     """The part of its reserve that must be free space."""
 
-    def can_begin(self, size: int) -> bool:
+    def can_begin(self, size: float = inf) -> bool:
         """Whether a fetch of that size would begin at once: it has all its room, or most of the reserve."""
         return self.ready_bytes is None or self.ready_bytes >= min(size, self.reserve_bytes / 2 or size)

@@ -396,7 +396,7 @@ class MachineView(View):
     custody: int = 0
     """How many of its copies are in custody."""
     room_ready: bool = True
-    """Whether the largest version would fit without the room of a last copy."""
+    """Whether a fetch would begin at once, since the machine has its reserve."""
     written_bytes: int = 0
     """The bytes of copies and deltas that have reached its disk since its agent started."""
     drain_by: float | None = None

@@ -86,7 +86,7 @@ async def test_of_a_purged_or_unknown_version_only_the_files_that_others_have_ar
         await fleet.holders.answer("m0", GivingUp(1, version, hashes), sent.append)
         return sent
 
-    expected = [Needed(1, fleet.cache.version("m:1").manifest.files, proved_by="any_site"), Vouched(1, None)]
+    expected = [Needed(1, fleet.cache.version("m:1").manifest.files), Vouched(1, None)]
     assert await answers("old:1") == await answers("foreign:1") == expected
     fleet.catalog.recovering = True
     assert await answers("later:1") == [Vouched(1, None)]
@@ -137,7 +137,7 @@ async def test_a_version_that_only_the_origin_remembers_is_checked_like_any_othe
     manifest, sent = fleet.cache.state.versions.pop("m:1").manifest, []
     fleet.add("m0", "m:1", "foreign:1")
     await fleet.holders.answer("m0", GivingUp(1, "m:1", (manifest.files[0].sha256,)), sent.append)
-    assert sent == [Needed(1, manifest.files, proved_by="any_site"), Vouched(1, None)]
+    assert sent == [Needed(1, manifest.files), Vouched(1, None)]
     assert await fleet.departures.confirm(["m0"]) == ()
     origin.holding(WEIGHTS).unlink()
     assert "the last copy of m:1" in (await fleet.refusal("m0")).message
@@ -160,7 +160,7 @@ async def test_before_a_restore_a_purged_versions_copy_counts_for_the_files_that
     for hashes in (None, tuple(file.sha256 for file in old.manifest.files)):
         sent = []
         await fleet.holders.answer("m0", GivingUp(1, "old:1", hashes), sent.append)
-        assert sent == [Needed(1, shared, proved_by="any_site"), Vouched(1, None)]
+        assert sent == [Needed(1, shared), Vouched(1, None)]
     assert await fleet.departures.confirm(["m0"]) == ()
     origin.holding(WEIGHTS).unlink()
     assert "the last copy of old:1" in (await fleet.refusal("m0")).message
@@ -198,9 +198,9 @@ async def test_any_list_of_this_catalog_lets_a_purged_copy_go_without_the_origin
     await until(lambda: others._latest.good_for)
     fleet.origin.claims_beyond = AsyncMock(side_effect=WeightlineError(Code.ORIGIN_UNAVAILABLE, "it is away"))
     await purge("later:1", b"later")
-    assert await answer("shares:1") == Needed(1, shared, proved_by="any_site")
-    assert await answer("alone:1") == Needed(1, (), proved_by="any_site")
-    assert await answer("later:1") == Needed(1, (), proved_by="any_site")
+    assert await answer("shares:1") == Needed(1, shared)
+    assert await answer("alone:1") == Needed(1, ())
+    assert await answer("later:1") == Needed(1, ())
     running.cancel()
 
 
@@ -217,7 +217,7 @@ async def test_a_purged_copy_can_go_although_the_origin_has_been_away_since_the_
     fleet.cache.write(replace(fleet.cache.state.versions["m:1"], retired=True, purged=True))
     answers = []
     await fleet.holders.answer("m0", GivingUp(1, "m:1", None), answers.append)
-    assert answers[0] == (Needed(1, (), proved_by="any_site") if has_answered else Vouched(1, None))
+    assert answers[0] == (Needed(1, ()) if has_answered else Vouched(1, None))
     running.cancel()
 
 
@@ -370,7 +370,7 @@ async def test_what_remains_of_an_archived_version_counts_for_the_files_that_oth
     sent = []
     await fleet.holders.answer("m0", GivingUp(1, "old:1", None), sent.append)
     assert sent == [
-        Needed(1, fleet.cache.version("m:1").manifest.files, proved_by="any_site"),
+        Needed(1, fleet.cache.version("m:1").manifest.files),
         Vouched(1, None),
     ]
 

@@ -236,7 +236,7 @@ class Renderer:
             set_aside=bool(machine.set_aside_until),
             default_runtime=machine.spec.default_runtime,
             custody=len(self._state.custody_on.get(machine.name, ())),
-            room_ready=not (report and report.custody and report.custody.ready_bytes is not None),
+            room_ready=not (report and report.custody) or report.custody.can_begin(),
             drain_by=machine.deadline.at if machine.deadline else None,
         )
 
