@@ -1162,6 +1162,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [unused_with_is_refused](bugs/unused_with_is_refused.md) | A `--with` that 0.5.0 took was refused |
 | [unwitting_removed_site_purges_for_all](bugs/unwitting_removed_site_purges_for_all.md) | What a removed site purged before it had heard of its removal was purged in the whole fleet |
 | [update_guard_reads_a_frozen_budget_after_a_reinstall](bugs/update_guard_reads_a_frozen_budget_after_a_reinstall.md) | After a reinstall or a rollback, the guard of updates judged by a frozen budget |
+| [upgrade_breaks_keys](bugs/upgrade_breaks_keys.md) | After the upgrade from 0.8.0, a retry under an earlier key got 409 |
 | [upgrade_drops_a_revocation_of_a_cut](bugs/upgrade_drops_a_revocation_of_a_cut.md) | A revocation by 0.7.0 missed a rotated token after the upgrade |
 | [upgrade_hands_out_refused_origin_token](bugs/upgrade_hands_out_refused_origin_token.md) | In an upgrade an agent got a token that the old origin refuses |
 | [upgrade_moves_etcd_too_early](bugs/upgrade_moves_etcd_too_early.md) | In an upgrade one controller moved to etcd 3.5 alone |

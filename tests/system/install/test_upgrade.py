@@ -63,10 +63,16 @@ def check_a_count_undoes_no_release(cluster: RealCluster) -> None:
         client.delete_deployment("raced")
 
 
+def ids_under_the_first_key(cluster: RealCluster) -> list[str]:
+    with cluster.client() as client:
+        return [each.id for each in client.start("idle:1", 2, key="first")]
+
+
 def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
     backup, servers = old.root / "backup", server_ids(old)
     generation = json.loads(old.run("catalog", "backup", backup, "--json"))["generation"]
     versions = stored(old)["versions"]
+    first = ids_under_the_first_key(old)
 
     old.release = None
     for surge, name in enumerate(old.controllers, 1):
@@ -78,6 +84,7 @@ def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
         check_a_count_undoes_no_release(old)
         scaled = json.loads(old.run("scale", "demo", "--max-surge", surge, "--json"))
         assert (scaled["max_surge"], scaled["replicas"], scaled["gpus"]) == (surge, 2, 3)
+        assert ids_under_the_first_key(old) == first
         check_it_serves(old, "idle:1")
     eventually(lambda: stored_formats(old) == {5})
     old.stop("gpu1")

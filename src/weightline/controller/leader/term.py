@@ -11,7 +11,7 @@ from operator import attrgetter
 from typing import TypeVar
 
 from blake3 import blake3
-from msgspec import msgpack
+from msgspec import Raw, msgpack
 from msgspec.structs import replace
 from prometheus_client import Histogram
 
@@ -274,7 +274,7 @@ class Term:
     def _apply_once(self, submit: Submit, used: dict[str, Request], changes: list[Change]) -> Outcome:
         if submit.saving:
             return Outcome(refusal=self._reserve(submit.unless_used, submit.saving, used, changes))
-        encoded = _canonical(_as_requested(submit.command))
+        encoded = _encoded(submit.command)
         digest = blake3(encoded).hexdigest(16)
         keys = _keys_of(submit)
         if earlier := next(filter(None, map(used.get, keys)), None):
@@ -444,6 +444,19 @@ def _as_committed(outcomes: list[Outcome], changes: list[Change]) -> list[Outcom
         replace(outcome, starts=tuple(final.get(start.name, start) for start in outcome.starts))
         for outcome in outcomes
     ]
+
+
+def _encoded(command: Command) -> bytes:
+    """What a key's record holds the hash of. Every release must give the same bytes.
+
+    From 16 fields on, a struct's count takes three bytes, however few are set. A spec had fewer in 0.8.0.
+    """
+    command = _as_requested(command)
+    if isinstance(command, CreateStarts | SetDeployment | SplitStarts | TakeShare):
+        spec = _canonical(command.spec)
+        if (count := int.from_bytes(spec[1:3])) < 16:
+            command = replace(command, spec=Raw(bytes([0x80 | count]) + spec[3:]))
+    return _canonical(command)
 
 
 def _as_requested(command: Command) -> Command:
