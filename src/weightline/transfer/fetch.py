@@ -108,7 +108,7 @@ class Fetch:
                 fetcher.steer(plan.route(stripe))
         self._rank = 2 if urgent else int(self._plan.awaited)
         for fetcher in self._fetchers:
-            fetcher.awaited = self._rank > 0
+            fetcher.set_awaited(self._rank > 0)
 
     def work(self) -> CopyWork:
         now = time.monotonic()
@@ -219,7 +219,7 @@ class Fetch:
             for stripe in range(self._copy.stripes.count)
         ]
         for fetcher in self._fetchers:
-            fetcher.awaited = self._rank > 0
+            fetcher.set_awaited(self._rank > 0)
 
     def _halt_fetchers(self) -> None:
         if not self._stop_fetchers.is_set():

@@ -22,6 +22,7 @@ class Outlet(Shared):
     ]
     whole = "Outlet"
     index: int
+    sent_at: int
     quiet_until: float
     starved_s: float
 

@@ -3,12 +3,14 @@
 from collections import deque
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from weightline.records.plans import Peer
 from weightline.transfer.context import TransferContext
-from weightline.transfer.frames import Frame, ProtocolError
+from weightline.transfer.frames import ProtocolError
 from weightline.transfer.intake import Halt, Intake, Job
 from weightline.transfer.stripe_events import Received
-from weightline.transfer.wire import MAX_MESSAGE_BYTES, Hello, Keepalive, frame_of, message_in
+from weightline.transfer.wire import MAX_MESSAGE_BYTES, ChunkRequest, Hello, Keepalive, frame_of, message_in
 
 
 class PeerConnection:
@@ -30,6 +32,7 @@ class PeerConnection:
         )
         self._jobs: deque[Job] = deque()
         self._asked_pieces = self._reported_bytes = 0
+        self._last: ChunkRequest | None = None
         self._open = context.source_streams
         # Listed before the check, so that no revocation falls between the two.
         self._open.add(self.stream)
@@ -46,12 +49,17 @@ class PeerConnection:
             self._asked_pieces -= len(self._jobs.popleft().pieces)
         return self._asked_pieces - (self._jobs[0].stored if self._jobs else 0)
 
-    def queue(self, request: Frame, job: Job) -> None:
+    def queue(self, request: ChunkRequest, job: Job) -> None:
         """The request goes with the stream's next flush."""
-        self.stream.outflow.queue(request)
+        self._queue(request)
         self._jobs.append(job)
         self._asked_pieces += len(job.pieces)
         self.intake.add(job)
+
+    def hurry(self) -> None:
+        """Tells the peer, with the next flush, that a start now waits for all that has been asked."""
+        if self._last and not self._last.awaited:
+            self._queue(replace(self._last, count=0, awaited=True))
 
     def attend(self, tally: Received) -> None:
         """Takes any frame that the intake has left, but only once the pieces before it have been reported."""
@@ -70,3 +78,7 @@ class PeerConnection:
         self._open.discard(self.stream)
         self._jobs.clear()
         self.stream.close()
+
+    def _queue(self, request: ChunkRequest) -> None:
+        self.stream.outflow.queue(frame_of(request))
+        self._last = request

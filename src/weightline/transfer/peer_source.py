@@ -83,8 +83,10 @@ class PeerSource:
             for part in [run] if blocking else [[piece] for piece in run]:
                 request = ChunkRequest(file.digest, part[0].chunk, len(part), awaited, blocking, longest)
                 connection = min(in_use, key=PeerConnection.unanswered_pieces)
-                connection.queue(frame_of(request), self.mover.new_job(part, may_lack=not blocking))
-        for connection in in_use:
+                connection.queue(request, self.mover.new_job(part, may_lack=not blocking))
+        for connection in self._connections[:]:
+            if awaited:
+                connection.hurry()
             connection.stream.flush()
 
     def attend(self, tally: Received) -> None:

@@ -43,7 +43,7 @@ class StripeFetcher:
         self.machine = StripeMachine(
             context.config.name, copy.stripes, stripe, route, Random(), time.monotonic()
         )
-        self.awaited = False
+        self._awaited = False
         self._context = context
         self._copy = copy
         self._stripe = stripe
@@ -69,6 +69,12 @@ class StripeFetcher:
         replaced = planned != self._planned and reading is not None and reading not in self._planned
         if replaced and not self.machine.meter.read(time.monotonic()).span_s:
             self.interrupt()
+
+    def set_awaited(self, awaited: bool) -> None:
+        """Says whether a start waits for it, from the event loop."""
+        was_awaited, self._awaited = self._awaited, awaited
+        if awaited and not was_awaited and (source := self._source):
+            source.mover.wake()
 
     def interrupt(self) -> None:
         """Aborts the connection or read in progress. Any thread may call it."""
@@ -169,7 +175,7 @@ class StripeFetcher:
         assert source
         if self._interrupted:
             return events.Interrupted()
-        if failure := self._try(source.ask, action.new, action.window_bytes, self.awaited):
+        if failure := self._try(source.ask, action.new, action.window_bytes, self._awaited):
             return failure
         try:
             tally = source.mover.collect(min(self._run_bytes, action.asked_bytes // RUNS_IN_WINDOW))

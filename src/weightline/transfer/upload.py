@@ -7,6 +7,7 @@ import re
 import socket
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Container
 from contextlib import closing
 from functools import partial
@@ -24,6 +25,7 @@ from weightline.transfer.frames import Frame, Kind, ProtocolError
 from weightline.transfer.link import MAX_RUN_BYTES
 from weightline.transfer.native import Room
 from weightline.transfer.outlet import Outlet
+from weightline.transfer.requests import MAX_WINDOW_PIECES
 from weightline.transfer.stream import Stream, avoid_bbr
 from weightline.transfer.wire import (
     CHUNK_LIST,
@@ -49,6 +51,7 @@ HANDSHAKE_S = 10.0
 IDLE_S = 30.0
 PIPELINED_S = 0.02
 """A request that comes this soon after a refusal was queued behind it, and has waited long enough."""
+MAX_READ_AHEAD = 2 * MAX_WINDOW_PIECES
 _DIGEST = re.compile("[0-9a-f]{64}")
 _ABSENT = Keepalive(absent=True)
 _EXPECTED = Keepalive(reason=Reason(Code.STALLED, "its source is waiting for a delta to rebuild it from"))
@@ -151,6 +154,8 @@ class Upload:
         self._rack = ""
         self._is_tuned = False
         self._refused_at = 0.0
+        self._ahead: deque[Message] = deque()
+        """What has been read behind the request being served. Only the last can be an awaited request."""
 
     def run(self) -> None:
         with closing(Outlet(self._context, self._stream.outflow)) as self._outlet:
@@ -158,7 +163,9 @@ class Upload:
 
     def _converse(self) -> None:
         while True:
-            match next_message(self._stream.receive_one(MAX_MESSAGE_BYTES), self._digests):
+            if not self._ahead:
+                self._take(self._stream.receive_one(MAX_MESSAGE_BYTES))
+            match self._ahead.popleft():
                 case ChunkRequest() as request:
                     self._serve(request)
                 case Hello() as hello:
@@ -167,6 +174,29 @@ class Upload:
                     return self._check(digest, index)
                 case other:
                     raise ProtocolError(f"unexpected {other!r}")
+
+    def _take(self, frame: Frame) -> None:
+        message = next_message(frame, self._digests)
+        if isinstance(message, ChunkRequest) and not (
+            CHUNK_LIST <= message.first < 1 << 62 and _DIGEST.fullmatch(message.digest)
+        ):
+            raise ProtocolError("there is no such piece")
+        self._ahead.append(message)
+
+    def _is_awaited(self, request: ChunkRequest, wait_s: float = 0.0) -> bool:
+        """Answers go in order, so a request has the priority of any behind it. It waits that long for one."""
+        until, ahead = time.monotonic() + wait_s, self._ahead
+        while isinstance(last := ahead[-1] if ahead else request, ChunkRequest):
+            if request.awaited or last.awaited:
+                return True
+            if len(ahead) == MAX_READ_AHEAD:
+                break
+            if not (frame := self._stream.receive(MAX_MESSAGE_BYTES, max(until - time.monotonic(), 0))):
+                break
+            self._take(frame)
+        if (left_s := until - time.monotonic()) > 0:
+            time.sleep(left_s)
+        return request.awaited
 
     def _greet(self, hello: Hello) -> None:
         self._rack = hello.rack
@@ -178,11 +208,8 @@ class Upload:
         if not self._is_tuned and (request.longest_run or self._context.outbound.is_capped):
             self._is_tuned = True
             self._stream.avoid_bbr()
-        if request.first < CHUNK_LIST or request.first >= 1 << 62 or not _DIGEST.fullmatch(request.digest):
-            raise ProtocolError("there is no such piece")
         outlet, end = self._outlet, request.first + request.count
         outlet.index, outlet.quiet_until = request.first, time.monotonic() + KEEPALIVE_S
-        outlet.sent_at = ctypes.addressof(self._uploads.awaited_at) if request.awaited else 0
         while outlet.index < end:
             if not (file := self._wait_for(request)):
                 self._send(Frame(Kind.NOT_AVAILABLE, b""))
@@ -194,7 +221,7 @@ class Upload:
                 # What no start waits for goes a run at a time, since it may have to yield.
                 run = max(min(request.longest_run, MAX_RUN_BYTES) // file.entry.chunk_bytes, 1)
                 self._send_chunks(
-                    file, min(end, file.chunk_count, end if request.awaited else outlet.index + run)
+                    file, min(end, file.chunk_count, end if outlet.sent_at else outlet.index + run)
                 )
 
     def _send_chunks(self, file: StoredFile, end: int) -> None:
@@ -218,8 +245,10 @@ class Upload:
         outlet, index = self._outlet, self._outlet.index
         while True:
             outlet.follow(bytes.fromhex(request.digest))
+            awaited = self._is_awaited(request)
+            outlet.sent_at = ctypes.addressof(self._uploads.awaited_at) if awaited else 0
             now, file = time.monotonic(), self._find(request.digest, index)
-            yielding = not request.awaited and now < self._uploads.awaited_at.value + KEEPALIVE_S
+            yielding = not awaited and now < self._uploads.awaited_at.value + KEEPALIVE_S
             if file and file.holds(index) and not yielding:
                 return file
             if not request.blocking and (now >= outlet.quiet_until or now < self._refused_at + PIPELINED_S):
@@ -229,7 +258,7 @@ class Upload:
                 lacking = _EXPECTED if request.digest in self._context.served.expected else _ABSENT
                 self._keep_alive(_YIELDING if yielding else file.explain(index) if file else lacking)
             if yielding:
-                time.sleep(KEEPALIVE_S)
+                self._is_awaited(request, KEEPALIVE_S)
                 outlet.starved_s += time.monotonic() - now
             else:
                 outlet.wait()

@@ -29,7 +29,7 @@ class ChunkRequest(Data, tag="want"):
     first: int
     count: int
     awaited: bool
-    """Some start waits for these bytes."""
+    """Some start waits for these bytes, and so for all that were asked for before. The count may be 0."""
     blocking: bool = field(name="patient")
     """Whether to wait for the pieces. If not, one that takes over KEEPALIVE_S gets NOT_AVAILABLE."""
     longest_run: int = 0

@@ -1,6 +1,7 @@
 """A gateway gives a machine of another site what a controller allows, and nothing else."""
 
 import asyncio
+import math
 import socket
 import threading
 from collections.abc import AsyncIterator
@@ -170,3 +171,22 @@ async def test_a_visit_lasts_only_while_a_controller_confirms_it(
     await until(lambda: len(border.visits) > visits)
     await asyncio.sleep(0.5)
     assert border.gateway.transfers.flows() == sent
+
+
+@pytest.mark.parametrize("path", ["direct", "the gateway's own copy", "through the gateway"])
+async def test_requests_that_are_out_take_on_the_priority_of_a_start(
+    rig: Rig, model: Model, border: Border, path: str
+) -> None:
+    holder = await rig.machine() if path == "through the gateway" else border.gateway
+    holder.hold(model)
+    border.passage = replace(border.passage, source=holder.peer)
+    machine, peer = (await rig.machine(), holder.peer) if path == "direct" else (border.visitor, border.peer)
+    # As if it never ran out of chunks that other starts wait for.
+    holder.transfers._uploads.awaited_at.value = math.inf
+    fetch = machine.fetch(model, FetchPlan((Route((peer,), 600.0),)), urgent=False)
+    await until(lambda: (reason := fetch.work().reason) and "a start waits for" in reason.message)
+    streams = set(machine.transfers.context.source_streams)
+    fetch.update(None, urgent=True)
+    await until(lambda: machine.transfers.fetched_bytes)
+    assert not any(stream._aborted for stream in streams) or fetch.work().done_bytes == model.manifest.bytes
+    await machine.finish(fetch, model)

@@ -47,7 +47,7 @@ class Checkpoint:
         if request.first < CHUNK_LIST or request.first + request.count > chunks:
             raise ProtocolError("there is no such piece")
         if request.count <= 0:
-            return []
+            return [replace(request, count=0)] if request.awaited and self._asked else []
         self.most_bytes = max(self.most_bytes, file.chunk_bytes, chunks * HASH_BYTES)
         asked = [_Asked(request, is_own=False)]
         will_have_list = file.digest in self._chunk_lists or file.digest in self._lists_promised
