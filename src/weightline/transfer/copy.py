@@ -98,8 +98,6 @@ class ArrivingCopy:
 
     def hold(self, file: ArrivingFile, chunks: Sequence[int]) -> None:
         """Counts chunks that are in the file and have passed their hashes."""
-        pending, step = self._write_back.pending, file.entry.chunk_bytes
-        for chunk in chunks:
-            if self.stripes.hold(file, chunk):
-                pending.append((file, chunk * step, file.piece_bytes(chunk)))
+        new, step = (chunk for chunk in chunks if self.stripes.hold(file, chunk)), file.entry.chunk_bytes
+        self._write_back.add([(file, chunk * step, file.piece_bytes(chunk)) for chunk in new])
         self.advanced_at = time.monotonic()

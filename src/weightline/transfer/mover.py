@@ -27,6 +27,8 @@ class Mover:
         self._intakes: list[Intake] = []
         self._jobs: deque[Job] = deque()
         self.wake = self._crew.wake
+        self.run = 0, RUN_S
+        """The bytes that `collect` waits for, and the time after which any piece will do."""
 
     def start_intake(self, flow: Flow | None) -> Intake:
         self._intakes.append(intake := Intake(self._crew, flow))
@@ -42,10 +44,10 @@ class Mover:
         self._context.take_blocks(job.plain_bytes())
         return job
 
-    def collect(self, run_bytes: int) -> Received:
-        """Waits at most KEEPALIVE_S for that much to be stored. Raises OSError for this machine's disk."""
+    def collect(self, most_bytes: int) -> Received:
+        """Waits at most KEEPALIVE_S for a run to be stored. Raises OSError for this machine's disk."""
         began_at = time.monotonic()
-        counts = self._crew.wait(run_bytes, RUN_S, KEEPALIVE_S)
+        counts = self._crew.wait(min(self.run[0], most_bytes), self.run[1], KEEPALIVE_S)
         tally = Received(
             # Any more than KEEPALIVE_S was this machine's own pause.
             waited_s=max(min(time.monotonic() - began_at, KEEPALIVE_S) - counts.own_s, 0.0),

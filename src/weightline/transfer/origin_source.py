@@ -22,7 +22,7 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.intake import Job, Outcome
-from weightline.transfer.mover import Mover
+from weightline.transfer.mover import RUN_S, Mover
 from weightline.transfer.source import runs
 from weightline.transfer.stripe_events import Received
 from weightline.transfer.stripes import Piece
@@ -108,6 +108,7 @@ class OriginSource:
         self.mover = Mover(context, copy, None)
         self._intake = self.mover.start_intake(None)
         self._reader = reader = context.origin_reader
+        self._inbound = context.inbound
         self._unsent: deque[Piece] = deque()
         self._window_bytes = 0.0
         self._reads: deque[_Read] = deque()
@@ -136,7 +137,7 @@ class OriginSource:
         Delivery is in order, so it lags behind a rise. Arrivals do not, but they ignore a disk that is
         slower.
         """
-        reader = self._reader
+        reader, self.mover.run = self._reader, (self._inbound.run_bytes(bytes_per_s), RUN_S)
         self._bytes_per_s = min(self._peak_bytes_per_s, reader.link_bytes_per_s)
         if time.monotonic() < self._waited_at + PEAK_S:
             self._bytes_per_s = max(self._bytes_per_s, reader.arriving_bytes_per_s / reader.source_count)

@@ -8,7 +8,8 @@ from weightline.common.threads import try_to_start
 from weightline.records.plans import Peer
 from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
-from weightline.transfer.mover import Mover
+from weightline.transfer.mover import RUN_S, Mover
+from weightline.transfer.requests import WINDOW_CHUNK_BYTES
 from weightline.transfer.peer_connection import PeerConnection
 from weightline.transfer.source import runs
 from weightline.transfer.stripe_events import Received
@@ -18,6 +19,11 @@ from weightline.transfer.wire import ChunkRequest, Complaint, frame_of
 WINDOW_S = 0.05
 MAX_WINDOW_BYTES = 128 * 1024 * 1024
 RUNS_IN_WINDOW = 4
+SLOW_RUN_S = 0.15
+"""A slow stripe gathers small chunks for so long, up to the size of a large one, before Python counts them.
+
+Peers get each chunk at once all the same. See journal/idle-wake-ups.md.
+"""
 FAR_CHUNKS = 10
 """For the queues at sites' links. It is the same for all stripes, so they share those evenly."""
 ROUND_TRIPS_IN_WINDOW = 3
@@ -37,6 +43,7 @@ class PeerSource:
         cancelled: Callable[[], bool],
     ) -> None:
         self.mover = Mover(context, copy, peer.rack)
+        self._copy = copy
         self._stripe = stripe
         self._context = context
         self._run_bytes = self._chunk_bytes = 0
@@ -50,7 +57,11 @@ class PeerSource:
     def window_bytes(self, bytes_per_s: float) -> float:
         """How far ahead to ask at that rate. It also sets the size of the next runs."""
         self._run_bytes = self._context.inbound.run_bytes(bytes_per_s)
-        least_run_bytes = max(self._run_bytes, (self._width - 1) * self._chunk_bytes)
+        # Runs shorten towards the end, since other stripes can help only with what has not been asked for.
+        last_bytes = self._copy.stripes.lacking_bytes[self._stripe] // (2 * RUNS_IN_WINDOW)
+        slow_bytes = min(int(bytes_per_s * SLOW_RUN_S), WINDOW_CHUNK_BYTES, last_bytes)
+        self.mover.run = max((self._run_bytes, RUN_S), (slow_bytes, SLOW_RUN_S))
+        least_run_bytes = max(self.mover.run[0], (self._width - 1) * self._chunk_bytes)
         near_bytes = min(max(bytes_per_s * WINDOW_S, RUNS_IN_WINDOW * least_run_bytes), MAX_WINDOW_BYTES)
         if round_trip_s := self._connections[0].stream.round_trip_s:
             return (

@@ -15,7 +15,7 @@ class Source(Protocol):
     mover: Mover
 
     def window_bytes(self, bytes_per_s: float) -> float:
-        """How far ahead to ask, at that rate."""
+        """How far ahead to ask, at that rate. It also sets the mover's run."""
 
     def expect(self, bytes_per_s: float) -> None:
         """Gives the source its share of the link, ten times a second. It is 0 while that is unknown."""

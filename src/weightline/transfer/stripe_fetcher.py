@@ -55,7 +55,6 @@ class StripeFetcher:
         self._source: Source | None = None
         self._interrupted = False
         self._observe_at = 0.0
-        self._run_bytes = 0
         self._turn_s = TURN_S[0]
 
     def steer(self, route: Route) -> None:
@@ -73,8 +72,8 @@ class StripeFetcher:
     def set_awaited(self, awaited: bool) -> None:
         """Says whether a start waits for it, from the event loop."""
         was_awaited, self._awaited = self._awaited, awaited
-        if awaited and not was_awaited and (source := self._source):
-            source.mover.wake()
+        if awaited and not was_awaited:
+            self._rouse()
 
     def interrupt(self) -> None:
         """Aborts the connection or read in progress. Any thread may call it."""
@@ -117,10 +116,14 @@ class StripeFetcher:
 
     def _tell(self, event: events.Event) -> None:
         self._news.append(event)
+        self._rouse()
+
+    def _rouse(self) -> None:
         self._wake.set()
+        if source := self._source:
+            source.mover.wake()
 
     def _window_bytes(self, bytes_per_s: float) -> float:
-        self._run_bytes = self._context.inbound.run_bytes(bytes_per_s)
         return self._source.window_bytes(bytes_per_s) if self._source else 0.0
 
     def _perform(self, action: events.Action) -> events.Event | None:
@@ -178,7 +181,7 @@ class StripeFetcher:
         if failure := self._try(source.ask, action.new, action.window_bytes, self._awaited):
             return failure
         try:
-            tally = source.mover.collect(min(self._run_bytes, action.asked_bytes // RUNS_IN_WINDOW))
+            tally = source.mover.collect(action.asked_bytes // RUNS_IN_WINDOW)
         except OSError as error:
             if not is_shortage(error):
                 raise

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections import deque
+from collections.abc import Iterable
 from contextlib import suppress
 
 from weightline.common.threads import in_thread
@@ -40,7 +41,6 @@ class WriteBack:
 
     def __init__(self, threads: asyncio.Semaphore) -> None:
         self.pending: deque[Range] = deque()
-        """Any thread may add to it."""
         self.written_bytes = 0
         self.bytes_per_s = 0.0
         """The disk's rate over the time in which it had work. It is 0 until that is known."""
@@ -50,11 +50,21 @@ class WriteBack:
         self._threads = threads
         self._window_bytes = 8 * MIB
         self._recent_bytes = self._recent_s = 0.0
-        self._stopping = asyncio.Event()
+        self._stopping, self._news = asyncio.Event(), asyncio.Event()
+        self._idle_loop: asyncio.AbstractEventLoop | None = None
+        """Set while `run` waits for work."""
+
+    def add(self, ranges: Iterable[Range]) -> None:
+        """Any thread may call it."""
+        self.pending += ranges
+        if loop := self._idle_loop:
+            with suppress(RuntimeError):  # The loop has closed.
+                loop.call_soon_threadsafe(self._news.set)
 
     def stop(self) -> None:
         """`run` returns after the system call under way, and leaves the rest to the store's flush."""
         self._stopping.set()
+        self._news.set()
 
     async def run(self) -> None:
         """Writes chunks back until `stop`.
@@ -72,8 +82,18 @@ class WriteBack:
                 self.busy_since, rested_at = None, now
             pause_s *= 2 if self.written_bytes - before < GATHER_BYTES else 0.5
             pause_s = min(max(pause_s, PAUSE_S[0]), PAUSE_S[1], longest_s)
+            await self._rest(pause_s)
+
+    async def _rest(self, pause_s: float) -> None:
+        """Returns after that time, but not before there is work."""
+        until, self._idle_loop = time.monotonic() + pause_s, asyncio.get_running_loop()
+        while not (self.pending or self._stopping.is_set()):
+            self._news.clear()
+            await self._news.wait()
+        self._idle_loop = None
+        if (left_s := until - time.monotonic()) > 0:
             with suppress(TimeoutError):
-                async with asyncio.timeout(pause_s):
+                async with asyncio.timeout(left_s):
                     await self._stopping.wait()
 
     async def _take_turn(self) -> bool:
@@ -117,13 +137,18 @@ class WriteBack:
         finally:
             self.pending.extendleft(reversed(batch))
 
+    @property
+    def _step_bytes(self) -> int:
+        """A quarter of the window, but not so little that a slow disk costs many system calls."""
+        return max(self._window_bytes // 4, MIB)
+
     def _wait_for_oldest(self, batch: deque[Range], begun: int) -> tuple[int, int]:
-        """Takes a quarter of the window off the batch, and returns how many ranges and bytes that was.
+        """Takes a step of the window off the batch, and returns how many ranges and bytes that was.
 
         A disk works roughly in order, so only the last range is waited for. That saves turns at the GIL.
         """
         count = size = 0
-        while count < begun and size < self._window_bytes / 4:
+        while count < begun and size < self._step_bytes:
             file, offset, length = batch[count]
             count, size = count + 1, size + length
         file.write_back(offset, length, wait=True)
@@ -143,7 +168,7 @@ class WriteBack:
 
     def _take_batch(self) -> deque[Range]:
         """Takes a batch of pending ranges, and joins those that follow one another in a file."""
-        most = min(self._window_bytes // 4, MAX_RANGE_BYTES)
+        most = min(self._step_bytes, MAX_RANGE_BYTES)
         starts: dict[tuple[ArrivingFile, int], int] = {}
         while self.pending and len(starts) < MAX_BATCH_RANGES:
             file, offset, length = self.pending.popleft()
