@@ -7,7 +7,7 @@ import os
 
 _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
 _MFD_CLOEXEC = _MLOCK_ONFAULT = 1
-_F_SETFL, _F_SETOWN, _F_SETSIG, _F_SETLEASE, _F_GETLEASE = 4, 8, 10, 1024, 1025
+_F_DUPFD, _F_SETFL, _F_SETOWN, _F_SETSIG, _F_SETLEASE, _F_GETLEASE = 0, 4, 8, 10, 1024, 1025
 READ_LEASE, WRITE_LEASE, _NO_LEASE = 0, 1, 2
 LEASE_SIGNAL = 23
 """SIGURG. It is ignored by default, unlike the usual SIGIO, which would end the process."""
@@ -242,6 +242,12 @@ def has_lease(descriptor: int, kind: int) -> bool:
 
 def drop_lease(descriptor: int) -> None:
     libc.fcntl(descriptor, _F_SETLEASE, _NO_LEASE)
+
+
+def make_room_for_descriptors(count: int) -> None:
+    """Call it before any thread is started. After that, each doubling of the table waits for every core."""
+    if (highest := libc.fcntl(0, _F_DUPFD, min(count, os.sysconf("SC_OPEN_MAX")) - 1)) >= 0:
+        os.close(highest)
 
 
 def name_process(name: str) -> None:

@@ -52,6 +52,7 @@ from weightline.transfer.service import Transfers
 
 log = logging.getLogger(__name__)
 
+USUAL_DESCRIPTORS = 4096
 TRIM_EVERY_S = 10.0
 LOOK_AT_DISK_EVERY_S = 1.0
 IDLE_TICK_S = 2.0
@@ -63,6 +64,7 @@ REST_IN_A_LINE = 3
 
 def run(config: AgentConfig, config_file: Path | None = None, network: Network = HOST_NETWORK) -> None:
     """Returns on SIGTERM or SIGINT, and leaves the servers running for the next agent to adopt."""
+    kernel.make_room_for_descriptors(USUAL_DESCRIPTORS)
     start_origin_client()
     run_until_stopped(config.name, lambda: _serve(config, config_file, network))
 

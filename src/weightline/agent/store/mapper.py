@@ -32,6 +32,8 @@ else:
 PROCESS_NAME, TWIN_NAME = "weightline-map", "weightline-lock"
 _REQUEST_BYTES = 8192
 _MOST_IDLE_THREADS = 16
+_USUAL_DESCRIPTORS = 1 << 15
+"""`page_references` takes one for each MiB that is locked."""
 _GUARD_EVERY_S, _SEARCH_EVERY_S = 0.02, 1.0
 _COMPARE_BYTES = 2 * 1024 * 1024
 _POPULATE_BYTES = 64 * 1024 * 1024
@@ -277,15 +279,21 @@ def _borrow(number: int, path: str) -> bool:
     return True
 
 
-def _lock(number: int, job: int) -> str | None:
+def _lend(number: int) -> str | None:
     """Returns a path by which the twin can open the file, or "" if it has no disk. None if it has gone."""
+    file = _files.get(number)
+    return file.path_for_others if file else None
+
+
+def _lock(number: int, job: int) -> bool:
+    """Returns False if the file has gone."""
     with _locking:
         if file := _files.get(number):
             file.lock(job)
             _locked.setdefault(job, []).append(file)
             if _guarding.acquire(blocking=False):
                 _thread.start_new_thread(_guard, ())
-    return file.path_for_others if file else None
+    return file is not None
 
 
 def _tie(job: int, note: bytes, descriptor: int) -> None:
@@ -388,6 +396,7 @@ _CALLS: "dict[str, Callable[..., Any]]" = {
         _holes,
         _uncached,
         _unmap,
+        _lend,
         _borrow,
         _lock,
         _tie,
@@ -464,6 +473,7 @@ def main() -> None:
     kernel.name_process(sys.argv[1] if sys.argv[1:] else PROCESS_NAME)
     for limit in (resource.RLIMIT_NOFILE, resource.RLIMIT_MEMLOCK):
         resource.setrlimit(limit, (resource.getrlimit(limit)[1],) * 2)
+    kernel.make_room_for_descriptors(_USUAL_DESCRIPTORS)
     # A signal to all of the agent's processes must not free locked pages. The agent's end is seen anyway.
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.SIG_IGN)

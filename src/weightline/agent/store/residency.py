@@ -25,6 +25,7 @@ import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack, suppress
+from functools import partial
 from io import FileIO
 from itertools import count
 from typing import IO, Any, NamedTuple, cast
@@ -119,6 +120,10 @@ class Mapper:
         A request may end with a Lease or a file, whose descriptor the mapper then shares.
         """
         return list(map(self._await, [self._ask(request) for request in requests]))
+
+    def begin(self, request: tuple[Any, ...]) -> Callable[[], Any]:
+        """The same for one request, but only what it returns blocks."""
+        return partial(self._await, self._ask(request))
 
     def _ask(self, request: tuple[Any, ...]) -> Future[tuple[int, Any]]:
         reply: Future[tuple[int, Any]] = Future()
@@ -255,24 +260,26 @@ class MappedFile:
             return False
         try:
             lockers.add(held[0])
-            (path,) = held[0].call(("lock", held[1], job))
-            if path:
-                twin, number = self._residency.new_place(TWIN_NAME)
-                lockers.add(twin)
-                if not self._lock_in_twin(twin, number, path, job):
-                    return False
-            return path is not None and self._prove_locked(path)
+            (path,) = held[0].call(("lend", held[1]))
+            await_lock = held[0].begin(("lock", held[1], job))
+            try:
+                is_in_twin = not path or self._lock_in_twin(path, job, lockers)
+            finally:
+                is_locked = await_lock()
+            return is_locked and is_in_twin and path is not None and self._prove_locked(path)
         except OSError as error:
             self._residency.explain(self.proven.entry.path, error, _NO_LOCK)
             return False
 
-    def _lock_in_twin(self, twin: Mapper, number: int, path: str, job: int) -> bool:
+    def _lock_in_twin(self, path: str, job: int, lockers: set[Mapper]) -> bool:
+        twin, number = self._residency.new_place(TWIN_NAME)
+        lockers.add(twin)
         try:
             parts = (
                 _parts({number: self.proven.entry.bytes}) if twin.call(("borrow", number, path))[0] else []
             )
             is_whole = all(twin.call(*(("populate", *part) for part in parts)))
-            return is_whole and twin.call(("lock", number, job)) != [None]
+            return is_whole and twin.call(("lock", number, job)) == [True]
         finally:
             self._unmap(twin, number, False)
 
