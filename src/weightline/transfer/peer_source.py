@@ -22,7 +22,7 @@ RUNS_IN_WINDOW = 4
 SLOW_RUN_S = 0.15
 """A slow stripe gathers small chunks for so long, up to the size of a large one, before Python counts them.
 
-Peers get each chunk at once all the same. See journal/idle-wake-ups.md.
+Peers get each chunk at once all the same. See journal/fewer-wake-ups.md.
 """
 FAR_CHUNKS = 10
 """For the queues at sites' links. It is the same for all stripes, so they share those evenly."""

@@ -16,10 +16,12 @@ from msgspec.structs import replace
 
 from tests.support.origin.proxy import trickling
 from tests.support.origin.stand_in import noise
-from tests.support.transfer.rig import Model, Rig, until, via
+from tests.support.transfer.rig import CHUNK, Model, Rig, holder_of, until, via
 from weightline.records.plans import FetchPlan, Peer, Route
 from weightline.records.reasons import Code, WeightlineError
 from weightline.transfer import files
+from weightline.transfer.mover import Mover
+from weightline.transfer.peer_source import SLOW_RUN_S
 
 
 def plan_of(*peers: Peer, origin_after_s: float = 600.0) -> FetchPlan:
@@ -193,3 +195,17 @@ async def test_connections_that_take_the_last_descriptors_still_get_at_their_fil
     with descriptors_left(4):  # Both ends of two stripes.
         await asyncio.wait_for((fetch := machine.fetch(model, via(holder))).wait(), 45)
     await machine.finish(fetch, model)
+
+
+async def test_a_slow_fetch_counts_small_chunks_several_at_a_time(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    model, waits, collect = await rig.publish({"w": noise(128 * CHUNK)}), [], Mover.collect
+    monkeypatch.setattr(Mover, "collect", lambda *given: waits.append(1) or collect(*given))
+    holder, machine = await holder_of(rig, model), await rig.machine(link_bytes_per_s=4_000_000)
+    began_at = time.monotonic()
+    await machine.get(model, replace(via(holder), stripes=1))
+    took_s = time.monotonic() - began_at
+    assert took_s > 0.95 * 128 * CHUNK / 4_000_000
+    # A busy host makes the fetch longer, and with that the number of runs.
+    assert len(waits) < 50 + took_s / SLOW_RUN_S

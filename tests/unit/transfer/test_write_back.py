@@ -67,9 +67,8 @@ async def test_a_disk_that_is_as_fast_as_the_link_is_not_left_idle_with_work_wai
     monkeypatch.setattr(asyncio, "timeout", lambda pause_s: pauses.append(pause_s) or timeout(pause_s))
     write_back = WriteBack(asyncio.Semaphore(1))
     running = asyncio.create_task(write_back.run())
-    while len(pauses) < 8:
-        await asyncio.sleep(0.01)
-    assert max(pauses) <= GATHER_S, "the first bytes would wait"
+    await asyncio.sleep(4 * GATHER_S)
+    assert not pauses, "it looks for work that nobody has brought"
     paused_by_then = set()
 
     class Fed(File):
@@ -79,9 +78,9 @@ async def test_a_disk_that_is_as_fast_as_the_link_is_not_left_idle_with_work_wai
                 time.sleep(2 * GATHER_S)
                 write_back.pending.append((self, offset + length, length))
 
-    write_back.pending.append((Fed(Random(0)), 0, 65536))
+    await asyncio.to_thread(write_back.add, [(Fed(Random(0)), 0, 65536)])
     while write_back.written_bytes < 10 * 65536:
         await asyncio.sleep(0.01)
     write_back.stop()
     await running
-    assert len(paused_by_then) == 1
+    assert paused_by_then == {0}, "the first bytes waited, or later ones"
