@@ -9,8 +9,8 @@ from weightline.records.plans import Peer
 from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.mover import RUN_S, Mover
-from weightline.transfer.requests import WINDOW_CHUNK_BYTES
 from weightline.transfer.peer_connection import PeerConnection
+from weightline.transfer.requests import WINDOW_CHUNK_BYTES
 from weightline.transfer.source import runs
 from weightline.transfer.stripe_events import Received
 from weightline.transfer.stripes import Piece
