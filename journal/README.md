@@ -64,6 +64,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [codec](codec.md) | Packing floating-point weights | |
 | [delta-codec](delta-codec.md) | Coding a release against the one before, and what that adds to publishing | |
 | [peer-frames](peer-frames.md) | Encrypted frames in place of TLS records | |
+| [fewer-wake-ups](fewer-wake-ups.md) | An agent's processor time in a slow fetch, and around a launch | |
 | [native-runs](native-runs.md) | Moving a run of chunks in one native call, and the cipher that allows it | By native-threads, but for the cipher and the hash |
 | [native-threads](native-threads.md) | Native threads for a whole fetch, forwarding frames, more connections, and the budget for each GB | |
 | [fresh-pages](fresh-pages.md) | Huge pages in place of reused ones, and freeing a victim beside the fetch | |
@@ -1052,6 +1053,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [standby_drops_healthy_endpoints](bugs/standby_drops_healthy_endpoints.md) | A controller with a broken link called healthy replicas silent |
 | [standby_locks_out_its_agents](bugs/standby_locks_out_its_agents.md) | A standby cluster locked out the agents that had enrolled in it |
 | [start_and_stop_wait_in_silence](bugs/start_and_stop_wait_in_silence.md) | `start` and `stop --wait` waited in silence |
+| [start_during_warming_stalls](bugs/start_during_warming_stalls.md) | A start that arrived during warming stalled |
 | [start_ends_before_its_prestarted_process](bugs/start_ends_before_its_prestarted_process.md) | A start was `stopped` while its prestarted process lived |
 | [start_fails_as_its_holder_returns](bugs/start_fails_as_its_holder_returns.md) | A start failed with `origin_changed` just as its version's only holder returned |
 | [start_fails_beside_a_sound_holder](bugs/start_fails_beside_a_sound_holder.md) | Starts failed with `origin_changed` beside a sound holder |
