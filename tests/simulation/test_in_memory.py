@@ -16,7 +16,7 @@ Backings.review = lambda *_: []
 """,
     "over the budget": """
 from weightline.policy.agent import durable
-durable.remove_from_memory = durable.remove_leftover
+durable.remove_from_memory = lambda name, **_: durable.remove_leftover(name)
 """,
 }
 
