@@ -24,7 +24,7 @@ from weightline.origin.vetting import MAX_RECORD_BYTES
 
 ANSWER_S = 1.0
 """It answers after so long with the hashes that it has, so callers see progress and need no patience."""
-READERS, LOOKS_AT_ONCE, MOST_QUEUED, REMEMBERED = 4, 8, 1024, 65_536
+READERS, LOOKS_AT_ONCE, MOST_QUEUED, REMEMBERED = 4, 8, 16_384, 65_536
 ABANDONED_S = 3.0
 FETCHING_S, AHEAD_SHARE = 0.25, 0.1
 """For so long after it has sent weights, reads that nobody waits for get this share of one reader's time."""
@@ -88,7 +88,9 @@ class Checker:
                 min(index + count, -(-status.st_size // chunk_bytes)),
             )
             while index < end and time.monotonic() < until:
-                chunks = [(whole, each) for each in range(index, min(index + READERS, end))]
+                # In a long queue each caller has one place, so that all of them see progress.
+                depth = READERS if len(self._queued[bool(is_ahead)]) < 4 * READERS else 1
+                chunks = [(whole, each) for each in range(index, min(index + depth, end))]
                 found, *_ = [self._hash_or_read(chunk, asked_at, bool(is_ahead)) for chunk in chunks]
                 if isinstance(found, bytes):
                     hashes += found

@@ -131,6 +131,16 @@ async def test_a_flood_gets_a_few_readers_and_a_short_queue_and_leaves_no_work(
     await asyncio.to_thread(eventually, lambda: len(disk.begun) == reads + 1)
 
 
+async def test_in_a_long_queue_each_caller_has_one_place(file, disk, monkeypatch):
+    monkeypatch.setattr(checker, "ABANDONED_S", 600)
+    for first in range(0, 28, 4):
+        await file.reader.bucket.call(f"{HASH}65536.{first}.4.0.0/{file.key}")
+    disk.free.set()
+    await Checks(file.reader.bucket).hashes(file.key, file.copy, 30 * 65536, Ask())
+    await asyncio.to_thread(eventually, lambda: len(disk.begun) >= 20)
+    assert {offset // 65536 for _, offset, _ in disk.begun} == {*range(16), 16, 20, 24, 30}
+
+
 async def test_only_those_who_may_read_a_file_may_have_it_hashed(origin, file):
     stranger = Origin(OriginAccess(url=origin.url), token="s" * 32)
     for call in (f"{HASH}65536.0.1.0.0/{file.key}", LOOK + file.copy.sha256):
