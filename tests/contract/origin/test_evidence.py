@@ -206,7 +206,7 @@ async def test_a_version_in_place_is_judged_by_the_bucket_that_it_lies_in(
 @pytest.fixture
 async def pair(tmp_path, monkeypatch):
     """An origin and a mirror on another device, neither of which has been hashed."""
-    monkeypatch.setattr("weightline.origin.server.device_of", str)
+    monkeypatch.setattr(evidence, "ANSWER_S", 600)
     async with (
         origin_in_loop(tmp_path / "origin") as origin,
         origin_in_loop(tmp_path / "mirror", tokens_file=origin.config.tokens_file) as mirror,

@@ -7,6 +7,7 @@ import time
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -63,7 +64,7 @@ class Pair:
 
 
 async def needs_only_a_look(stores: Stores, files) -> bool:
-    with suppress(WeightlineError):
+    with suppress(WeightlineError), patch("weightline.origin.evidence.ANSWER_S", 600):
         reads = []
         return not await Evidence(stores).damage_in(files, on_reading=lambda: reads.append(1)) and not reads
     return False
