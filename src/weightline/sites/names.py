@@ -52,6 +52,8 @@ class Search(Data):
     version: str
     beyond: bool = False
     """Also at the origin, and for a guest among all sites."""
+    reads_owner: bool = False
+    """A guest of release 0.8.0 ignores `Finding.owner`, so it is told of the team first."""
 
 
 class Finding(Data):
@@ -257,7 +259,7 @@ class SharedNames:
         try:
             while (asking or rounds) and now() < end_at:
                 if rounds and (not asking or now() >= next_at):
-                    search = Search(name, not is_free and (self.is_guest or rounds[0][0] == peers[0]))
+                    search = Search(name, not is_free and (self.is_guest or rounds[0][0] == peers[0]), True)
                     asking += [asyncio.create_task(self._ask_site(p, search, silent)) for p in rounds.pop(0)]
                     next_at = now() + (0 if is_free else ASK_MORE_S)
                 patience_s = (next_at if rounds else end_at) - now()
@@ -358,6 +360,8 @@ class SharedNames:
         if found.claim and (ruling := state.rulings.get(name)):
             found = Finding(found.claim, True, found.purged or ruling.purged)
         owner = state.teams.get(owner_of(name, state.teams)) if found.claim and sender.guest else None
+        if owner and not search.reads_owner:
+            await self._sites.ask(sender.name, TELL, (owner,))
         return replace(found, owner=owner)
 
 

@@ -3,11 +3,12 @@
 import asyncio
 import errno
 import shutil
+import tempfile
 import time
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -287,3 +288,11 @@ def test_an_option_with_a_password_or_for_the_http_client_is_refused(option, wor
     with pytest.raises(WeightlineError, match=words) as refused:
         check_options("mirror", "s3://spare", option)
     assert "hunter2" not in str(refused.value)
+
+
+async def test_a_folder_whose_disk_has_turned_read_only_is_still_served(pair, monkeypatch):
+    files = (await pair.save()).manifest.files
+    monkeypatch.setattr(tempfile, "TemporaryFile", Mock(side_effect=OSError(errno.EROFS, "read-only")))
+    async with serve(replace(pair.mirror.config, listen="127.0.0.1:0")) as url:
+        store = Origin(OriginAccess(url=url), token=pair.origin.admin_token)
+        assert await read_all(store, files) == FILES

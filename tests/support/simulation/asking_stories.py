@@ -21,6 +21,7 @@ from weightline.records.teams import Principal, TeamBody
 from weightline.records.views import LookupBody, StartsBody, StartView, StopBody, VersionBody
 from weightline.sites import shares
 from weightline.sites.forwarded_calls import HttpCall, Pull
+from weightline.sites.names import FIND, Search
 
 STORIES: dict[str, Story] = {}
 
@@ -388,3 +389,13 @@ async def a_guest_knows_its_versions_teams_before_it_answers_another_team(world:
     assert {*g.state.teams} == {"search"}
     await a.submit(commands.SetTeam("ads", None, a.leader.core.catalog.cluster))
     assert await g.call(known_at_a_call) == {"ads", "search"}
+
+
+@story
+async def a_guest_that_reads_no_owner_is_told_the_team_before_the_version(world: SharedNames) -> None:
+    """It asks as one of release 0.8.0 does, which hides from a team only the teams that it knows."""
+    a, g = await _sites(world, "ag")
+    await a.call(lambda api: teams.set_team(api, "search", TeamBody(), None))
+    await _save(world, a, "search/m:1")
+    found = await g.on_one(lambda core: core.sites.ask("a", FIND, Search("search/m:1")))
+    assert found.claim and {*g.leader.core.catalog.state.teams} == {"search"}
