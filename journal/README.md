@@ -506,6 +506,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [given_up_forget_lands_late](bugs/given_up_forget_lands_late.md) | A forget that had timed out still landed, and a slow clock refused another |
 | [given_up_start_undoes_a_stop](bugs/given_up_start_undoes_a_stop.md) | A start that was given up undid a later stop |
 | [given_up_stop_lands_late](bugs/given_up_stop_lands_late.md) | A stop that was given up still stopped its server |
+| [given_up_upload_keeps_a_mirror_full](bugs/given_up_upload_keeps_a_mirror_full.md) | An upload that was given up kept a mirror full |
 | [gpu_renamed_is_given_twice](bugs/gpu_renamed_is_given_twice.md) | One GPU went to two servers under two names |
 | [group_is_failed_while_a_member_may_run](bugs/group_is_failed_while_a_member_may_run.md) | A group was `failed` while a member could still answer |
 | [group_meets_at_an_earlier_groups_port](bugs/group_meets_at_an_earlier_groups_port.md) | A group could meet at an earlier group's port |
@@ -709,6 +710,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [old_tags_keep_the_catalog_closed](bugs/old_tags_keep_the_catalog_closed.md) | The time to open the catalog grew with the square of its tags |
 | [older_cluster_under_a_freed_name_blocks_a_rule](bugs/older_cluster_under_a_freed_name_blocks_a_rule.md) | An older cluster under a freed name stopped a rule of retain |
 | [older_cluster_under_a_freed_name_starts_nothing_elsewhere](bugs/older_cluster_under_a_freed_name_starts_nothing_elsewhere.md) | An older cluster under a freed name could start nothing in other sites |
+| [older_guest_shows_other_teams_versions](bugs/older_guest_shows_other_teams_versions.md) | A guest of 0.8.0 showed one team's versions to another |
 | [one_bad_machine_rolls_back_a_good_release](bugs/one_bad_machine_rolls_back_a_good_release.md) | One broken machine got a good release rolled back |
 | [one_broken_gpu_rolls_back_a_good_release](bugs/one_broken_gpu_rolls_back_a_good_release.md) | One broken GPU, or two broken machines, got a good release rolled back |
 | [one_caller_takes_the_whole_reply_budget](bugs/one_caller_takes_the_whole_reply_budget.md) | One caller's slow lists took the whole budget for replies |
@@ -805,6 +807,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [read_of_the_disk_clears_a_peers_complaint](bugs/read_of_the_disk_clears_a_peers_complaint.md) | A scrub or `verify` cleared a peer's complaint |
 | [read_only_folder_defeats_cache_cap](bugs/read_only_folder_defeats_cache_cap.md) | Without root, a folder's mode defeated the cache cap or the survey |
 | [read_only_home_keeps_the_agent_down](bugs/read_only_home_keeps_the_agent_down.md) | An agent could not restart on a read-only disk |
+| [read_only_store_is_not_served](bugs/read_only_store_is_not_served.md) | Weightline's own origin did not serve a disk that had turned read-only |
 | [reason_quotes_the_harmless_line](bugs/reason_quotes_the_harmless_line.md) | A failure's reason quoted the harmless line |
 | [reasons_name_another_teams_start](bugs/reasons_name_another_teams_start.md) | A team was shown the id of another's start, and the name of another's base |
 | [reboot_deletes_pods_on_a_version_in_memory](bugs/reboot_deletes_pods_on_a_version_in_memory.md) | A reboot got Pods on a version in memory deleted as damaged |

@@ -8,7 +8,8 @@ from http import HTTPStatus
 from weightline.origin.disk import Draft, ObjectFiles
 from weightline.origin.http_server import Refusal
 
-_ABANDONED_S = 3600.0
+_ABANDONED_S, _FAILED_S = 3600.0, 30.0
+"""A part that has failed is sent again within seconds, and an upload that fails may have filled the disk."""
 _FIRST_PART_S = 60.0
 
 
@@ -18,14 +19,14 @@ class MultipartUpload:
     def __init__(self, key: str, draft: Draft) -> None:
         self.key = key
         self.draft = draft
-        self.touched_at = time.monotonic()
+        self.ends_at = time.monotonic() + _ABANDONED_S
         self.sizes: dict[int, int] = {}
         self._stride = 0
         self._begun = threading.Event()
         self.closed = False
 
     def offset_of(self, number: int, size: int) -> int:
-        self.touched_at = time.monotonic()
+        self.ends_at = time.monotonic() + _ABANDONED_S
         if number == 1 and not self._begun.is_set():
             self._stride = size
             self._begun.set()
@@ -42,7 +43,11 @@ class MultipartUpload:
         """
         if self.closed:
             raise Refusal(HTTPStatus.NOT_FOUND, "the upload has ended")
-        self.draft.write(offset, block)
+        try:
+            self.draft.write(offset, block)
+        except OSError:
+            self.ends_at = time.monotonic() + _FAILED_S
+            raise
 
     def close(self, parts: int) -> None:
         numbers = range(1, parts + 1)
@@ -58,10 +63,13 @@ class MultipartUploads:
         self._disk = disk
         self._open: dict[str, MultipartUpload] = {}
 
-    def begin(self, key: str) -> str:
+    def end_abandoned(self) -> None:
         for upload_id, upload in list(self._open.items()):
-            if upload.touched_at < time.monotonic() - _ABANDONED_S:
+            if upload.ends_at < time.monotonic():
                 self.end(upload_id)
+
+    def begin(self, key: str) -> str:
+        self.end_abandoned()
         upload_id = os.urandom(12).hex()
         self._open[upload_id] = MultipartUpload(key, self._disk.draft())
         return upload_id

@@ -170,6 +170,7 @@ class StandIn:
         return Reply(204)
 
     def _list(self, request: Request, confined: str | None) -> Reply:
+        self._uploads.end_abandoned()  # Controllers list every few seconds.
         query, prefix = request.query, request.query.get("prefix", "")
         after = query.get("continuation-token") or query.get("start-after", "")
         count = min(FEW_KEYS, PAGE_KEYS) if after and "continuation-token" not in query else PAGE_KEYS

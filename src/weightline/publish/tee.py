@@ -8,8 +8,10 @@ import asyncio
 import logging
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import suppress
 
 from weightline.common.chunks import Buffer
+from weightline.common.waiting import within
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.store import Origin
 from weightline.origin.stores import MirrorStore, Stores
@@ -17,6 +19,7 @@ from weightline.records.reasons import WeightlineError
 
 LAG_S = 5.0
 """A mirror may take this much longer than twice the origin's time, over any one step."""
+POLL_S, ABORT_S = 0.1, 1.0
 
 log = logging.getLogger(__name__)
 
@@ -34,7 +37,7 @@ class Tee:
 
     async def put_parts(self, key: str, parts: AsyncIterator[Buffer], part_bytes: int, width: int) -> None:
         queues = {each: asyncio.Queue[Buffer | None](1) for each in self._present}
-        asked_at = time.monotonic()
+        asked_at, has_ended = time.monotonic(), False
 
         async def hand_on(part: Buffer | None) -> None:
             handing = {each: asyncio.create_task(queues[each].put(part)) for each in self._present}
@@ -49,13 +52,25 @@ class Tee:
             await hand_on(None)
 
         async def queued(mirror: MirrorStore) -> AsyncIterator[Buffer]:
-            while (part := await queues[mirror].get()) is not None:
-                yield part
+            while not (mirror.is_away or has_ended):
+                with suppress(TimeoutError):
+                    if (part := await within(queues[mirror].get(), POLL_S)) is None:
+                        return
+                    yield part
+            raise InterruptedError  # Only an upload whose input fails takes its parts away again.
+
+        async def write(bucket: Bucket) -> None:
+            nonlocal has_ended
+            try:
+                await bucket.put_parts(key, uploads[bucket], part_bytes, width)
+            except BaseException:
+                has_ended |= bucket is self._bucket
+                raise
 
         uploads = {each.bucket: queued(each) for each in queues} | {
             self._bucket: tapped() if queues else parts
         }
-        await self._at_each(lambda bucket: bucket.put_parts(key, uploads[bucket], part_bytes, width))
+        await self._at_each(write)
 
     @property
     def _present(self) -> list[MirrorStore]:
@@ -74,14 +89,14 @@ class Tee:
             await write(self._bucket)
             await self._await(writing, time.monotonic() - began_at)
         finally:
-            for task in writing.values():
-                task.cancel()
+            if unfinished := [task for task in writing.values() if task.cancel()]:
+                await asyncio.wait(unfinished, timeout=ABORT_S)
 
     async def _await(self, steps: dict[MirrorStore, asyncio.Task[None]], origin_took_s: float) -> None:
         give_up_at = time.monotonic() + LAG_S + origin_took_s
         for mirror, step in steps.items():
             while not (step.done() or mirror.is_away):
-                await asyncio.wait([step], timeout=0.1)
+                await asyncio.wait([step], timeout=POLL_S)
                 if not step.done() and time.monotonic() > give_up_at:
                     self._leave_out(mirror, "it does not answer, or is far slower than the origin")
             step.cancel()

@@ -24,10 +24,11 @@ from tests.support.origin.stand_in import (
     save,
     write_folder,
 )
+from tests.support.transfer.rig import until
 from weightline.common.config import OriginAccess
 from weightline.lab.cuts.switch import CUT_INBOUND
 from weightline.net.network import HOST_NETWORK
-from weightline.origin import disk, mirroring
+from weightline.origin import disk, mirroring, multipart
 from weightline.origin.addresses import check_options
 from weightline.origin.evidence import Evidence
 from weightline.origin.layout import Claim
@@ -296,3 +297,36 @@ async def test_a_folder_whose_disk_has_turned_read_only_is_still_served(pair, mo
     async with serve(replace(pair.mirror.config, listen="127.0.0.1:0")) as url:
         store = Origin(OriginAccess(url=url), token=pair.origin.admin_token)
         assert await read_all(store, files) == FILES
+
+
+def _drafts(store: StandInOrigin) -> list[Path]:
+    return list(Path(store.config.dir, "drafts").iterdir())
+
+
+async def test_a_publish_whose_source_fails_leaves_no_parts_in_the_mirror(pair):
+    async def parts():
+        for _ in range(3):
+            yield bytes(mirroring.PART_BYTES)
+        await until(lambda: _drafts(pair.mirror))
+        raise WeightlineError(Code.BAD_REQUEST, "the source has changed")
+
+    with pytest.raises(WeightlineError, match="the source has changed"):
+        await tee.Tee(pair.stores()).put_parts("v1/data/x", parts(), mirroring.PART_BYTES, 4)
+    await until(lambda: not _drafts(pair.mirror))
+    assert pair.mirror.objects("data") == []
+
+
+async def test_an_upload_that_was_given_up_on_a_full_disk_does_not_keep_it_full(pair, monkeypatch):
+    def write_or_fail(draft, offset, block):
+        if "mirror" in draft.path.parts[-4] and offset > 10_000_000:
+            raise OSError(errno.ENOSPC, "the disk is full")
+        write(draft, offset, block)
+
+    write = disk.Draft.write
+    monkeypatch.setattr(disk.Draft, "write", write_or_fail)
+    monkeypatch.setattr(tee, "LAG_S", 0.5)
+    await pair.save(files={"large": FILES["large"]})
+    assert _drafts(pair.mirror)
+    monkeypatch.setattr(multipart, "time", Mock(monotonic=lambda: time.monotonic() + 60))
+    await pair.mirror.writer().bucket.sizes("v1/data")
+    assert not _drafts(pair.mirror)
