@@ -42,6 +42,8 @@ A copier can die between its last write and its look for the mark. The scrub the
 
 ## What went wrong
 - The last look for a purge was first in a `finally`, which the simulation's killed controllers showed to await while being closed.
+- The look for a few files first listed only their records. A mirror that had lost large objects and kept those still counted as whole after two minutes
+  under load, so the look now asks for a byte of the object too.
 - A test expected a start to meet rot at the origin just after an outage. The machine was still reading the mirror, and its trial reads of the origin are
   not checked, so only the scrub would have found it.
 

@@ -26,3 +26,4 @@ A model that wrote none of these changes checked each against its promise.
 | `test_departures` and its fixture | Holders are custodians that nobody can relieve | It holds. That is the state in which a drain makes these checks, and one test covers holders outside custody |
 | `test_slow_holders`, `test_warming`, `test_parts`, `test_chart_upgrade` | They lost the cases of 0.6.0 and 0.7.0 | They hold, since those programs are refused. A rollback of the chart to 0.8.0 is still tested |
 | `test_the_scrub_finds_rot_that_no_machine_has_met` | It tested the audit's own scrub, which [the fleet's](mirrors.md) replaced. That left no check of a scrub without a mirror | `the_scrub_finds_rot_with_no_mirror_and_no_holder` in `tests/support/simulation/store_stories.py`, which needs no holder either |
+| The simulation of memberships | A start in a cut was charged with the time that its agent needed to return from the step before, so each step now waits for the agent | The same, which gives that return 4 s. The longest in 18 seeds took 2.8 s |

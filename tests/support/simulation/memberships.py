@@ -44,7 +44,7 @@ STEPS += [
 ]
 PATIENCE_S = 60.0
 SERVED = "served:1"
-QUICK_S = 2.5
+QUICK_S, RETURN_S = 2.5, 4.0
 """Less than any of the links' time limits, and more than the network's longest delays."""
 ECHO = Call("echo", int, tuple[str, str, int], from_guests=True)
 TRUSTED_ECHO = Call("trusted-echo", int, tuple[str, str, int])
@@ -279,7 +279,7 @@ class Memberships(Fleet):
             server = self._machine.agent.servers.get(start)
             assert server and not server.stopping, f"a server was stopped; {self.story}"
         await self.until(self._unadopted)
-        await self.until(self._unheard)
+        await self.until(self._unheard, RETURN_S)
         await self.until(self.unlinked)
         await self._call(self.rng.choice(sorted(self.sites)), self.rng.choice(self.trusted), timeout_s=15.0)
         await self.until(self.unlinked)
@@ -289,8 +289,8 @@ class Memberships(Fleet):
             (f"{name} stays apart" for name in self.sites if not self.is_linked(name, self.sites)), None
         )
 
-    async def until(self, wrong: Callable[[], object]) -> None:
-        for _ in range(round(PATIENCE_S / 0.1)):
+    async def until(self, wrong: Callable[[], object], within_s: float = PATIENCE_S) -> None:
+        for _ in range(round(within_s / 0.1)):
             if not (problem := wrong()):
                 return
             await asyncio.sleep(0.1)

@@ -1,7 +1,7 @@
 """Object storage and an etcd member in memory, each beneath the product's real client."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from types import SimpleNamespace
 from typing import Any
 
@@ -22,7 +22,7 @@ class MemoryStore:
         self.is_cut_off: Callable[[], bool] = lambda: False
         self._on_write = on_write
 
-    async def get_async(self, key: str, options: dict) -> SimpleNamespace:
+    async def get_async(self, key: str, options: Mapping = {}) -> SimpleNamespace:
         await self._travel()
         if (data := self.objects.get(key)) is None:
             raise FileNotFoundError(key)

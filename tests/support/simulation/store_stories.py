@@ -3,7 +3,10 @@
 import asyncio
 import tempfile
 from collections.abc import Awaitable, Callable
+from hashlib import sha256
 from pathlib import Path
+
+from msgspec import msgpack
 
 from tests.support.simulation.clusters import simulate_surroundings
 from tests.support.simulation.fleet_stories import _view
@@ -12,8 +15,11 @@ from tests.support.simulation.mirrors import REGION, WithMirror
 from tests.support.simulation.purge_stories import _save
 from tests.support.simulation.storage import MemoryStore
 from tests.support.simulation.world import play
+from weightline.common.chunks import digest_of, hash_chunks
+from weightline.controller.api import versions
 from weightline.controller.leader import scrub
 from weightline.origin import layout
+from weightline.records.views import FileView, VersionBody
 
 Story = Callable[[WithMirror, SimulatedSite], Awaitable[None]]
 STORIES: dict[str, Story] = {}
@@ -83,3 +89,23 @@ async def rot_that_a_new_mirrors_fill_meets_is_named(world: WithMirror, a: Simul
     await world._add_mirror(a)
     await asyncio.sleep(30)
     assert (await _view(a, "m:1")).origin_broken
+
+
+@story
+async def a_store_that_keeps_records_but_no_bytes_is_filled(world: WithMirror, a: SimulatedSite) -> None:
+    """As after a bucket's rule for large objects."""
+    hashes = hash_chunks(content := bytes(size := 2**21), 2**20)
+    hashed, copy_id = sha256(content).hexdigest(), layout.new_id()
+    copy = layout.StoredCopy(hashed, layout.Kind.STORED, copy_id, size, 2**20, digest_of(hashes))
+    world.store.objects |= {
+        layout.data_key(copy_id): content,
+        copy.key: msgpack.encode(layout.Record(hashes)),
+    }
+    body = VersionBody((FileView("w", size, hashed),), warm=0)
+    await a.call(lambda api: versions.save_version(api, "m:1", body, None))
+    await world._add_mirror(a)
+    await asyncio.sleep(30)
+    (key,) = filter(layout.is_data, world.mirror.objects)
+    del world.mirror.objects[key]
+    await asyncio.sleep(60)
+    assert content in world.mirror.objects.values()

@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from weightline.origin.bucket import Gone
+from weightline.origin.layout import Kind
 from weightline.origin.mirroring import files_of, sound_copies
 from weightline.policy.sites.places import may_hold
 from weightline.records.commands import RecordStores
@@ -60,7 +61,10 @@ class Scrub:
         for store in core.origin.every:
             if store.id in (known.whole_in if known else (ORIGIN,)):
                 self._upkeep.require_present(store)
-                if not (await store.copies.find([sha256]))[sha256]:
+                copies = (await store.copies.find([sha256]))[sha256]
+                # A bucket's rule may take the large objects and leave their records.
+                own = [each for each in copies if each.kind is Kind.STORED and not each.unfit]
+                if not copies or (own == copies and not await store.copies.dependable(own)):
                     await core.names.make_known([name] * (known is None))
                     return True
         return False
