@@ -55,6 +55,7 @@ def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let
     with standby_of(production, "write") as standby:
         lists = production.root / "origin/data"
         eventually(lambda: len([*lists.rglob("*catalogs*")]) == 4)
+        production.stop("c0")  # It writes there too, at times of its own.
         before = objects_at_origin(production)
         rehearse(standby, production.root / "first")
         with standby.client() as client:
@@ -76,6 +77,8 @@ def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let
         standby.run("catalog", "restore", production.root / "first", "--drill")
         assert shown(standby)[1] == UNTOUCHED[1]
         assert objects_at_origin(production) == before
+    production.start("controller", "c0")
+    production.await_voters()
     restore_over(production, production.root / "first")
     eventually(lambda: shown(production) == UNTOUCHED)
 
