@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -49,13 +50,18 @@ def rehearse(standby: RealCluster, backup: Path) -> None:
 UNTOUCHED = ["m0"], {"m:1": False, "later:1": False}
 
 
+def lists_that_name_the_mirror(real: RealCluster) -> list[bool]:
+    """A new cluster writes its list, and writes it again once it has recorded the default mirror."""
+    with suppress(FileNotFoundError):
+        return [b'"mirrors"' in path.read_bytes() for path in (real.root / "origin/data").rglob("*catalogs*")]
+    return []
+
+
 def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let_it(
     production: RealCluster,
 ) -> None:
     with standby_of(production, "write") as standby:
-        lists = production.root / "origin/data"
-        eventually(lambda: len([*lists.rglob("*catalogs*")]) == 4)
-        production.stop("c0")  # It writes there too, at times of its own.
+        eventually(lambda: lists_that_name_the_mirror(production) == [True] * 4)
         before = objects_at_origin(production)
         rehearse(standby, production.root / "first")
         with standby.client() as client:
@@ -77,8 +83,6 @@ def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let
         standby.run("catalog", "restore", production.root / "first", "--drill")
         assert shown(standby)[1] == UNTOUCHED[1]
         assert objects_at_origin(production) == before
-    production.start("controller", "c0")
-    production.await_voters()
     restore_over(production, production.root / "first")
     eventually(lambda: shown(production) == UNTOUCHED)
 
