@@ -154,6 +154,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [origin-damage](origin-damage.md) | Files that the origin has lost | |
 | [proof-before-a-purge](proof-before-a-purge.md) | What must be shown before files go for good | |
 | [witnesses-of-a-name](witnesses-of-a-name.md) | A name that the catalog and the origin have both lost | |
+| [awaited_read_leaves_the_link_idle](bugs/awaited_read_leaves_the_link_idle.md) | A read that a start waited for began on one connection |
+| [old_releases_cross_the_link_whole](bugs/old_releases_cross_the_link_whole.md) | Each old release crossed a site's link whole before it was evicted |
 | [passes-without-a-record](passes-without-a-record.md) | Ending the pass of a token that nobody knows | Passes [now last minutes](bugs/pass_outlives_a_revocation.md) |
 | [publishing-among-many-sites](publishing-among-many-sites.md) | Short looks at the origin, and shared writes of the register | |
 

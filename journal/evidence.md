@@ -52,3 +52,16 @@ Two stores that were both hashed once need only a look. An agent cannot mark a c
 
 The declaration that a store checks itself is one of the store's options, since those already reach every node, site and mirror record. A host under
 `amazonaws.com` does not count by that alone, because a load balancer in front of anybody's server has such a name.
+
+## Bursts and streams
+These are single runs on a host whose cores were nearly all busy.
+
+| Case | Before | After |
+|---|---|---|
+| `sole-victims --seed 11 --machines 8 --mirror`, p99 in floors | | 1.14, with 1.00 copies from the origin |
+| The same with no mirror | | 4.42, with 1.01 copies from the origin |
+| What enters a site for five releases that each change 0.7% of 42 MB | Over 130 MB | 2.0 MB |
+| What a narrow site reads of three victims of 24 MB | 72 MB | Nothing |
+
+The second row is a miss. The lab's origin hashes no faster than it sends, and each victim there is as large as the new version, so the starts wait until seven
+versions have been hashed. Hashing at the origin frees the sites' links, and gains time only as far as the origin's disk is faster than its network.
