@@ -8,7 +8,7 @@ ready in a site of any size, a burst took 4.8 floors, an idle site kept the orig
 
 ## What was chosen
 
-1. **No evidence is kept.** Reading ahead, its ageing, the turns at the origin and the word of senior sites are gone. A copy that has been checked is deleted.
+1. **No evidence is kept.** Reading ahead, its ageing and the turns at the origin are gone. A copy that has been checked is deleted.
 2. **A reserve**, refilled in the background.
 3. **A head start.** A start's fetch begins in the free space while its victims are checked.
 4. **A custodian is released at once if another stays**, and then needs only a look, like any other holder beside one or two custodians.
@@ -39,8 +39,23 @@ An origin that must be read whole gains only from the reserve, and otherwise **l
 | `deep-disks-large`, 40 s later: a version of four reserves | 5.24 | 5.21 | 4.79 | 4.72 |
 | `sole-victims`, whose victims take 0.9 of the disk | 3.61 | 5.68 | 5.68 | 5.82 |
 | `sites-burst` | 2.02, 1.58, 1.57 | 1.91, 2.99, 2.91 | 1.90, 3.70, 3.07 | 1.42, 2.48, 2.80 |
+| The same, with the word of senior sites put back | | 1.94, 1.45, 1.31, with the quick release | | **1.25, 1.33, 1.22** |
 
-Turns were not kept for that. They help only where the same few versions leave many sites at once, and a mirror makes the read needless.
+**Deleting the word of senior sites was a wrong guess.** Live runs showed the same loss: 2.7 to 3.1 floors against 1.5 to 2.2. It also left a site unable to make room while the origin was away.
+It is back, but is asked only in place of a download or an absent origin, so that it adds no round trip elsewhere. It keeps no evidence. The turns were not needed.
+
+**`sole-victims` stays worse than 0.8.0 at such a store:** 6.6 to 6.7 floors live, against 4.6 to 4.7. Its origin is four links wide and must send sixteen victims, so no design that
+begins at the request gets under 4.25. Only work ahead helps. Keeping a read is the bug that was removed, and evicting ahead would empty a disk that holds one version, or take 42% of a disk
+of 3.8 TB for a version of 1.6 TB. Neither was done. Reads for spare machines now give way to those that starts wait for, whose gain was not measured.
+
+## At full size, and live
+
+| Run | 0.8.0 | Now |
+|---|---|---|
+| `world`, simulated, seed 7101, at a store that checks itself | 8.87 floors, and 10 TB from the origin | 1.11, and one copy |
+| `sites-burst`, live, seed 7104, at the own origin: one run on a busy host | 1.5 to 2.2 | 1.15, and 1.09 copies from the origin |
+| Twelve idle machines with full disks, live | 97% of the origin's rate | Nothing in three minutes |
+| Five releases of 0.7% on disks that hold two, live | Over 130 MB into the site | 2 MB |
 
 ## Details that changed on the way
 
@@ -64,6 +79,5 @@ Turns were not kept for that. They help only where the same few versions leave m
 ## Costs
 
 - Up to a tenth of each disk.
-- With the origin away and no mirror, a site cannot give up a last copy, even if other sites hold it.
 - A custodian's release no longer rests on a fresh read by the one that stays. A version is lost if the origin has rotted and that one's copy has too. 0.8.0 had the same gap after each release ahead of need.
 - Refills are paced by each machine alone. After a burst, all its machines ask the origin at once.

@@ -35,6 +35,10 @@ async def never(self, name):
     return False
 SharedNames._is_listed_as_retired = never
 """,
+    "every site gives up its copy": """
+from weightline.controller.sessions import senior_sites
+senior_sites.seniors = lambda asker, copy, trusted: list(trusted)
+""",
     "a guest learns too much": """
 from weightline.controller.api import version_lists
 version_lists.may_hold = lambda *_: True
@@ -56,6 +60,7 @@ def test_the_sites_keep_one_set_of_names_through_every_fault():
             "import_failed",
             "mended claims",
             "lost registers",
+            "relied on another site",
         )
     )
 

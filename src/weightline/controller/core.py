@@ -32,6 +32,7 @@ from weightline.controller.sessions.balancer import Balancer
 from weightline.controller.sessions.holders import Holders
 from weightline.controller.sessions.questions import Questions
 from weightline.controller.sessions.relay import Relay
+from weightline.controller.sessions.senior_sites import SeniorSites
 from weightline.controller.sessions.shared_files import SharedFiles
 from weightline.controller.sessions.visitors import Visitors
 from weightline.controller.submitter import RETRY_S, Submitter
@@ -173,7 +174,7 @@ class Core:
             self.sites, self._sessions.revocations, self.telemetry, self._questions, self.names.make_known
         ).answer
         self._submitter.prepare = self.names.prepare
-        self._sessions.on_proving = proofs.answer
+        self._sessions.on_proving = SeniorSites(self.sites, holders, proofs).answer
         self.audit.ask_trusted_site = proofs.damage_for_guest
         losses = Losses(self.sites, self.audit.broken)
         self.audit.found_elsewhere, self.audit.site_with = losses.found_elsewhere, losses.site_with

@@ -205,14 +205,18 @@ class Needed(Data, tag="needed"):
     """How many may be asked to vouch."""
     proved_by: Provers = "agent"
     """Who asks the origin. A guest's agent goes on with Proving."""
+    may_rely: bool = False
+    """Other sites' custodians may vouch, since the files are just those of the version that was named."""
 
 
 class Proving(Data, tag="proving"):
-    """A guest's question about the origin, for a trusted site. Answered by ProvingTurn."""
+    """Asks other sites whether a version's files are safe. Answered by ProvingTurn."""
 
     id: int
     version: str
     only_look: bool = False
+    by: Literal["origin", "reading"] = "origin"
+    """A trusted site asks the origin for a guest, or another site's custodian reads its copy."""
 
 
 class ProvingTurn(Data, tag="proving_turn"):

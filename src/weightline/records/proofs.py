@@ -1,4 +1,4 @@
-"""What a site is told when another asks the origin for it."""
+"""What a site is told when another asks the origin, or its own custodians, for it."""
 
 from weightline.records.base import Data
 
@@ -13,7 +13,7 @@ class Turn(Data):
     progress: int = 0
     """How far the work has got, for one that is to wait."""
     counts_s: float | None = None
-    """It is 0 if the origin has the files. Only a site of 0.8.0 gives more, which is ignored."""
+    """It is 0 if the files are safe. Only a site of 0.8.0 gives more, which is ignored."""
     lost: tuple[str, ...] = ()
     """The SHA-256s that the origin lacks."""
     age_s: float = 0.0

@@ -23,11 +23,13 @@ from tests.support.simulation.world import play
 from weightline.catalog.archive import with_files
 from weightline.common.chunks import hash_chunks
 from weightline.controller.api import versions as calls
+from weightline.controller.api.context import Api
 from weightline.controller.api.version_lists import NAMES, VIEWS, NamesWanted, ViewsWanted
 from weightline.origin import layout
 from weightline.origin.register import shelf_of
 from weightline.policy.scheduler.rulings import CONSENT_S
 from weightline.policy.sites.rulings import SHELVES
+from weightline.protocol.messages import Proving, ProvingTurn
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
 from weightline.records.pods import PodRequest
@@ -110,7 +112,7 @@ class SharedNames:
 
     async def _keep_calling(self) -> None:
         steps = [self.publish, self.start] * 5 + [self.scale, self.retire, self.purge, self.clear] * 2
-        steps += [self.warm, self.show, self.lie, self.contend, self.contend, self.delete]
+        steps += [self.warm, self.show, self.lie, self.contend, self.contend, self.delete, self.give_up]
         while self.now() < self.until:
             step, site = self.rng.choice(steps), self.rng.choice(list(self.fleet.sites.values()))
             await self._try(step(site, self.rng.choice(self.names)), step.__name__)
@@ -226,6 +228,26 @@ class SharedNames:
             if error.reason.code in REFUSALS[: 3 if what == "purged" else 4] and not is_in_force:
                 self.stories[name].may_be.subtract(asked)
             raise
+
+    async def give_up(self, _: SimulatedSite, name: str) -> None:
+        """Every site asks at once whether it may rely on others' custodians. One holder must hear no."""
+
+        async def ask(api: Api) -> bool:
+            answers: list[ProvingTurn] = []
+            await api.core._sessions.on_proving("m0", Proving(0, name, by="reading"), answers.append)
+            return answers[0].turn.counts_s is not None
+
+        def trusted_holders() -> set[str]:
+            return {each for each in sites if each != GUEST and sites[each].state.holders.get(name)}
+
+        sites = dict(self.fleet.sites)
+        name = max(self.names, key=lambda each: sum(bool(s.state.holders.get(each)) for s in sites.values()))
+        holders = trusted_holders()
+        answers = await asyncio.gather(*(site.call(ask) for site in sites.values()), return_exceptions=True)
+        if relieved := {site for site, answer in zip(sites, answers, strict=True) if answer is True}:
+            kept = (holders | trusted_holders()) - relieved
+            assert kept or len(sites) < len(self.fleet.sites), f"every site gives up its copy: {name}"
+            self.counts["relied on another site"] += 1
 
     async def _steer_a_pod(self) -> None:
         site = self.fleet.sites[self.rng.choice(self._trusted())]

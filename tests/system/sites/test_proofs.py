@@ -12,6 +12,8 @@ from weightline.client import Client, State, WeightlineError
 from weightline.lab.bench.origin_disk import OriginDisk
 from weightline.lab.disks import flip_byte
 from weightline.origin import layout
+from weightline.policy.sites.seniority import seniors
+from weightline.records.sites import Site
 
 SITES = ({"name": "a"}, {"name": "b"}, {"name": "g", "guest": True})
 MODEL_BYTES = 4_000_000
@@ -139,11 +141,12 @@ def test_rot_that_one_site_has_found_has_the_others_keep_their_copies(up):
         eventually(lambda: [copy.kept for copy in holder.copies(version="rotten:1")] == [True])
 
 
-def test_another_sites_copy_that_has_rotted_does_not_cost_a_site_its_sound_one(up):
+def test_a_senior_whose_copy_has_rotted_does_not_cost_the_junior_its_sound_one(up):
     lab = up(sites=SITES[:2], machines=1, controllers=1, disk_bytes=round(2.7 * MODEL_BYTES))
-    await_state(lab, "a", "b", "reachable")
+    junior, senior = "ab" if seniors(Site("a"), "both:1", "b") else "ba"
+    await_state(lab, junior, senior, "reachable")
     publish(lab, "both:1", MODEL_BYTES, warm=0)
-    with lab.client("a") as lower, lab.client("b") as upper:
+    with lab.client(junior) as lower, lab.client(senior) as upper:
         for client in lower, upper:
             use(client, "both:1")
             eventually(lambda client=client: [copy.custody for copy in client.copies()] == [True])
@@ -157,15 +160,18 @@ def test_another_sites_copy_that_has_rotted_does_not_cost_a_site_its_sound_one(u
         assert list(lower.copies(version="both:1"))
 
 
-def test_without_the_origin_neither_of_two_sites_gives_up_its_last_copy(lab):
+def test_without_the_origin_only_the_junior_of_two_holders_gives_up_its_last_copy(lab):
+    junior, senior = "ab" if seniors(Site("a"), "both:1", "b") else "ba"
     publish(lab, "both:1", MODEL_BYTES, warm=0)
-    with lab.client("a") as one, lab.client("b") as other:
-        for client in one, other:
+    with lab.client(junior) as lower, lab.client(senior) as upper:
+        for client in lower, upper:
             use(client, "both:1")
+            eventually(
+                lambda client=client: [copy.custody for copy in client.copies(version="both:1")] == [True]
+            )
         publish(lab, "large:1", 2 * MODEL_BYTES, warm=0)
         lab.fault("kill", "origin")
-        for client, (start,) in [(each, each.start("large:1")) for each in (one, other)]:
-            eventually(
-                lambda c=client, s=start: (why := c.get_start(s.id).reason) and why.cause == "last_copy"
-            )
-        assert list(one.copies(version="both:1")) and list(other.copies(version="both:1"))
+        (waiting,), _ = upper.start("large:1"), lower.start("large:1")
+        eventually(lambda: not list(lower.copies(version="both:1")))
+        eventually(lambda: (reason := upper.get_start(waiting.id).reason) and reason.cause == "last_copy")
+        assert list(upper.copies(version="both:1"))

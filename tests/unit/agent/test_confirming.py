@@ -10,7 +10,9 @@ from tests.support.agent.fake_agent import manifest_of
 from weightline.agent.store import confirming
 from weightline.policy.agent.actions import ConfirmElsewhere
 from weightline.policy.agent.events import Confirming, LookedElsewhere
-from weightline.protocol.messages import Needed, Vouched
+from weightline.protocol.messages import Needed, ProvingTurn, Vouched
+from weightline.records.proofs import Turn
+from weightline.records.reasons import Code, WeightlineError
 
 MODEL = manifest_of("m:1", w=140 * 10**9)
 
@@ -94,6 +96,34 @@ async def test_where_a_read_has_found_rot_no_look_counts_until_a_read_has_found_
     is_rotten = False
     assert not await is_lost(True) and reads[-1]
     assert not await is_lost(True) and not reads[-1]
+
+
+@pytest.mark.parametrize("is_vouched", [False, True])
+@pytest.mark.parametrize("store", ["checks itself", "hashes", "is read whole", "is away"])
+async def test_other_sites_are_asked_only_in_place_of_a_download_or_an_absent_origin(
+    agent, store, is_vouched
+):
+    asked, read = [], []
+
+    async def lost_among(_, on_reading, **__):
+        if store == "is away":
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "it does not answer")
+        if store != "checks itself":
+            on_reading()
+            read.append(store)
+        return ()
+
+    def controller(number: int):
+        asked.append(number)
+        turn = ProvingTurn(number, Turn(counts_s=0.0 if is_vouched else None))
+        return turn if asked[1:] else Needed(number, MODEL.files, may_rely=True)
+
+    agent.origin.origin = SimpleNamespace(bucket=SimpleNamespace(is_own=store == "hashes"))
+    agent.origin.lost_among, agent.controller = lost_among, controller
+    answer = await agent.first(is_answer)
+    assert len(asked) == 1 + (store in ("is read whole", "is away"))
+    assert ("is read whole" in read) == (store == "is read whole" and not is_vouched)
+    assert bool(answer.problem) == (store == "is away" and not is_vouched)
 
 
 async def test_a_long_first_look_at_an_origin_that_answers_is_progress(agent):

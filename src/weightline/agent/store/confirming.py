@@ -6,11 +6,14 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 
+from msgspec.structs import replace
+
 from weightline.policy.agent.actions import ConfirmElsewhere
 from weightline.policy.agent.events import Confirming, Event, LookedElsewhere
 from weightline.protocol.messages import GivingUp, Needed, Proving, ProvingTurn, Vouched
 from weightline.records.manifests import FileEntry
 from weightline.records.proofs import FRESH_S
+from weightline.records.reasons import WeightlineError
 from weightline.transfer.origin_reader import OriginReader
 
 CONTROLLER_S = 5.0
@@ -21,6 +24,10 @@ _NO_CONTROLLER = "no controller has asked a trusted site for this guest"
 _PURGED = "it was purged, and only a controller can tell whether another version needs its files"
 
 _Answer = Needed | Vouched | ProvingTurn
+
+
+class _TakesADownload(Exception):
+    pass
 
 
 class Confirmations:
@@ -107,38 +114,62 @@ class Confirmations:
         return LookedElsewhere(order.version, problem=_PURGED) if answer.lost else answer
 
     async def _read(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
+        """Other sites are asked only if the origin cannot answer, or would have to be read whole."""
+        if not needed.files:
+            return LookedElsewhere(order.version)
+        if order.only_look or not needed.may_rely:
+            return await self._ask_origin(order, needed)
+        answer = None
+        try:
+            answer = await self._ask_origin(order, needed, may_download=False)
+            if not answer.problem:
+                return answer
+        except _TakesADownload:
+            pass
+        except WeightlineError as error:
+            answer = LookedElsewhere(order.version, problem=str(error))
+        word = await self._await_other_sites(Proving(0, order.version, by="reading"), needed)
+        return (answer or await self._ask_origin(order, needed)) if word.problem else word
+
+    async def _ask_origin(
+        self, order: ConfirmElsewhere, needed: Needed, may_download: bool = True
+    ) -> LookedElsewhere:
         version, files, before = order.version, needed.files, self._checked_bytes()
-        if not files:
-            return LookedElsewhere(version)
         if needed.proved_by == "trusted_site":
-            return await self._await_trusted_site(order, needed)
+            return await self._await_other_sites(Proving(0, version, order.only_look), needed)
         hashes, began_at = {file.sha256 for file in files}, time.monotonic()
         read = bool(hashes & self._found_lost) or not order.only_look
-        if not (lost := await self._lost_among(order, files, before, read)):
+        if not (lost := await self._lost_among(order, files, before, read, may_download)):
             self._found_lost -= hashes
         self._found_lost.update(lost)
         return LookedElsewhere(
             version, lost, saved=needed.saved, age_s=min(time.monotonic() - began_at, FRESH_S)
         )
 
-    async def _await_trusted_site(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
+    async def _await_other_sites(self, question: Proving, needed: Needed) -> LookedElsewhere:
         while True:
             asked_at = time.monotonic()
-            answer = await self._ask(Proving(next(self._ids), order.version, order.only_look))
+            answer = await self._ask(replace(question, id=next(self._ids)))
             answer = answer if isinstance(answer, ProvingTurn) else ProvingTurn(0)
             if (turn := answer.turn).lost or turn.counts_s is not None:
                 age_s = turn.age_s + time.monotonic() - asked_at
-                return LookedElsewhere(order.version, turn.lost, saved=needed.saved, age_s=age_s)
+                return LookedElsewhere(question.version, turn.lost, saved=needed.saved, age_s=age_s)
             if not turn.wait:
-                return LookedElsewhere(order.version, problem=answer.problem or _NO_CONTROLLER)
-            self._emit(Confirming(order.version, turn.progress, 0))
+                return LookedElsewhere(question.version, problem=answer.problem or _NO_CONTROLLER)
+            self._emit(Confirming(question.version, turn.progress, 0))
 
     async def _lost_among(
-        self, order: ConfirmElsewhere, files: Sequence[FileEntry], before: int, read: bool
+        self, order: ConfirmElsewhere, files: Sequence[FileEntry], before: int, read: bool, may_download: bool
     ) -> tuple[str, ...]:
         reading = threading.Event()
+
+        def on_reading() -> None:
+            if not (may_download or self._origin.origin.bucket.is_own):
+                raise _TakesADownload
+            reading.set()
+
         looking = asyncio.create_task(
-            self._origin.lost_among(files, read=read, ahead=order.ahead, on_reading=reading.set)
+            self._origin.lost_among(files, read=read, ahead=order.ahead, on_reading=on_reading)
         )
         try:
             while not (await asyncio.wait([looking], timeout=REPORT_EVERY_S))[0]:

@@ -91,7 +91,8 @@ class Holders:
             except WeightlineError:
                 return send(Vouched(asked.id, None))
             provers: Provers = "trusted_site" if is_guest(self._catalog.state.sites) else "agent"
-            send(Needed(asked.id, files, saved if asked.hashes is None else None, proved_by=provers))
+            may_rely = bool(saved) and len(self._catalog.state.sites) > 1
+            send(Needed(asked.id, files, saved if asked.hashes is None else None, 0, provers, may_rely))
         return send(Vouched(asked.id, None))
 
     async def only_at_origin(self, name: str) -> Version | None:
@@ -198,6 +199,13 @@ class Holders:
         record = state.custody.get(version)
         custodian = record.of(holder) if record and record.generation == catalog.generation else None
         return custodian is not None and custodian.sound
+
+    def is_firm(self, custodian: str, version: str) -> bool:
+        """Whether it counts without a read: its disk answers, and it has no doubt of its copy."""
+        report = self._telemetry.reports.get(custodian)
+        custody = report.custody if report else None
+        is_sure = custody is not None and not custody.hung and version not in custody.doubted
+        return is_sure and self.still_counts(custodian, version)
 
     def is_heard(self, machine: str) -> bool:
         return self._telemetry.presence(machine) is Presence.HEARD

@@ -143,7 +143,12 @@ class Proofs:
         ):
             size = max(1, round(before.size - before.done))
         flow = self._open[version] = Flow(self._machine, version, size, done, True, order.ahead)
-        if flow.size and network.reaches_origin:
+        asks_others = is_needed and not order.only_look and (flow.size or not network.reaches_origin)
+        if asks_others and (took_s := network.reliance_s(version)) is not None:
+            flow.turn, flow.began_at = -1, self._clock.now
+            looked_at = network.evidence_at(version, 0, only_look=True) or 0.0
+            self._clock.at(looked_at + took_s, self._done, order, manifest, False, flow)
+        elif flow.size and network.reaches_origin:
             network.begin(flow)
         else:
             flow.turn, flow.began_at = -1, self._clock.now

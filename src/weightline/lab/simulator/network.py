@@ -67,6 +67,8 @@ class Origin:
         """The versions that it has lost."""
         self.relays = False
         """Whether sites feed each other."""
+        self.reliance_s: Callable[[str, str], float | None] = lambda *_: None
+        """As that of `Seniors`."""
         self.hashes_until = 0.0
         self.hashed_at: dict[str, float] = {}
         """By version: when the latest hash that was asked of it ends."""
@@ -195,6 +197,9 @@ class Network:
                 )
             now = origin.hashed_at[version]
         return now + LOOK_S + ROUND_TRIPS_TO_BEGIN * self._round_trip_s
+
+    def reliance_s(self, version: str) -> float | None:
+        return None if self.is_lost(version) else self._origin.reliance_s(self.site, version)
 
     def is_lost(self, version: str) -> bool:
         return version_of(version) in self._origin.gone

@@ -14,6 +14,7 @@ from weightline.lab.simulator.anywhere import Anywhere
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.faults import hit_origin, outage_s
 from weightline.lab.simulator.network import Origin
+from weightline.lab.simulator.seniors import Seniors
 from weightline.lab.simulator.site import SimulatedSite
 from weightline.lab.simulator.wan import Wan
 from weightline.lab.workloads.bases import bases_first, bases_of
@@ -87,6 +88,8 @@ class _Player:
             for index, site in enumerate(workload.fleet.every_site())
         }
         self._clusters = [site.cluster for site in self._sites.values()]
+        if self._origin.relays:
+            self._origin.reliance_s = Seniors(fleet, self._sites).reliance_s
         self._anywhere = Anywhere(fleet, self._sites, settings, self._clock, self._at)
         for site in self._sites.values():
             site.cluster.on_lost = partial(self._ask_again, site)

@@ -251,7 +251,7 @@ class LastCopies:
     def unconfirmed(
         self, doubtful: Doubtful, now: float, alone: bool = False, ahead: bool = False
     ) -> list[str]:
-        """Those that may not go yet. It asks about each of them. `ahead`: nothing waits for their room."""
+        """Those that may not go yet. It asks about each of them. `ahead`: no start waits for their room."""
         waiting = [version for version in doubtful if not self.may_go(version, now, alone)]
         if waiting:
             self._renewed.update(self._waits.keys() & doubtful.keys(), waiting)
@@ -267,7 +267,7 @@ class LastCopies:
             )
             is_late = now >= wait.since + OVERDUE_S or bool(check and check.problem(now))
             wait.goes_well &= not (needs_custodian or is_late)
-            renews = wait.proved and not ahead and any(other != version for other in unanswered)
+            renews = wait.proved and any(other != version for other in unanswered)
             only_look = renews or (not alone and self._expects_a_look_to_do(version, wait, now))
             asked = ConfirmElsewhere(version, doubtful[version], ahead, only_look, alone)
             if check and check.confirmed and not (only_look or check.is_proof):

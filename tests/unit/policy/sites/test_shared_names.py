@@ -6,6 +6,7 @@ import pytest
 
 from weightline.policy.sites.places import check_places, may_hold
 from weightline.policy.sites.rulings import TRUSTED, RulingIndex
+from weightline.policy.sites.seniority import seniors
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
 from weightline.records.reasons import WeightlineError
@@ -69,3 +70,12 @@ def test_a_comparison_gives_every_missing_ruling_and_few_others():
     assert {each.guests for each in index.unlike(theirs[1].sums("rented"), "rented")} == {("rented",)}
     index.follow(state, map(state.apply, (rulings[7], Deletion(Ruling, "new:1"))))
     assert index.sums() == sums
+
+
+def test_sites_rely_on_each_other_in_one_order_for_a_version_and_all_its_parts():
+    names = [f"s{number}" for number in range(20)]
+    above = {name: seniors(Site(name), "m:1", names) for name in names}
+    assert sorted(map(len, above.values())) == list(range(20))
+    assert all(set(above[senior]) < set(above[name]) for name in names for senior in above[name])
+    assert all(seniors(Site(name), "m:1~3", names[::-1]) == above[name] for name in names)
+    assert len(seniors(Site("s0", guest=True), "m:1", names[1:])) == 19
