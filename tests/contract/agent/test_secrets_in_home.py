@@ -16,6 +16,7 @@ SECRETS = (
     ".cargo/credentials.toml",
     ".config/gh/hosts.yml",
     ".local/share/python_keyring/keyring_pass.cfg",
+    ".local/share/uv/credentials/credentials.toml",
     ".netrc",
     ".ssh/id_ed25519",
 )
@@ -46,11 +47,26 @@ async def test_none_comes_with_a_program(home, user, program):
 
 
 @pytest.mark.parametrize(
-    "path", ["", ".cache", ".cache/huggingface", ".cache/absent", ".config/absent/x", ".absent", "old.log"]
+    "path", ["", ".cache", ".cache/huggingface", ".cache/absent", ".triton/x", "old.log"]
 )
 async def test_none_comes_with_a_path_that_is_named(home, user, path):
     write(user / "old.log", "")
     assert await output_of(home, shell(SEARCH, f"{user}/{path}")) == ""
+
+
+@pytest.mark.parametrize("path", [".config/absent/x", ".absent", ".local/share/uv/absent"])
+async def test_none_comes_with_a_path_that_a_script_tries(home, user, path):
+    script = write(home / "app/serve", SCRIPT.replace("cd;", f"test -e {user}/{path}; cd;"))
+    assert await output_of(home, running(script)) == ""
+
+
+@pytest.mark.parametrize("folder", [".cache", ".cache/huggingface", ".config", ".local"])
+async def test_none_comes_with_the_disk_that_its_folder_was_moved_to(home, user, folder):
+    write(user / ".cache/huggingface/hub/models--a--b/w", "made-up model\n")
+    script = write(home / "data/serve", SCRIPT.replace("./", "$(dirname $0)/ ./"))
+    (user / folder).rename(home / "data/moved")
+    (user / folder).symlink_to(home / "data/moved")
+    assert await output_of(home, running(script)) == "made-up model\n"
 
 
 @pytest.mark.parametrize("way", ["named", "exposed", "exposed above"])
@@ -64,11 +80,22 @@ async def test_a_runtime_can_ask_for_one(home, user, way):
 
 async def test_a_script_in_home_keeps_its_neighbours_and_can_begin_caches(home, user):
     write(user / "data/template", "there\n")
-    script = "#!/bin/sh\ncd; cat d?ta/*; mkdir -p .cache/x .triton/y && echo ready; exec sleep 600"
+    folders = ".cache/x .triton/y .config/z .local/state/z"
+    script = f"#!/bin/sh\ncd; cat d?ta/*; mkdir -p {folders} 2>&1; echo ready; exec sleep 600"
     assert await output_of(home, running(write(user / "serve", script))) == "there\n"
 
 
-async def test_an_output_that_home_could_not_keep_fails_the_start(home, user):
-    async with launcher(home, {"r": shell("true", user / "usage.jsonl")}) as agent:
+@pytest.mark.parametrize(
+    "path", ["usage.jsonl", ".usage", ".config/absent/x", ".local/state/app/usage.jsonl"]
+)
+async def test_an_output_that_home_could_not_keep_fails_the_start(home, user, path):
+    async with launcher(home, {"r": shell("exit", user / path)}) as agent:
         reason = (await agent.next(agent.launch("r"), ServerExited)).reason
-    assert f"the dot files of {user}" in reason.message
+    assert f"the dot files of {user}" in reason.message and f"{user / path}" in reason.message
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a script may only be trying that path")
+async def test_an_output_that_a_script_makes_in_home_is_kept_or_refused(home, user):
+    text = "#!/bin/sh\necho used >> ~/usage.jsonl; echo $?; echo ready; exec sleep 600"
+    output = await output_of(home, running(write(home / "app/serve", text)))
+    assert output != "0\n" or (user / "usage.jsonl").exists()

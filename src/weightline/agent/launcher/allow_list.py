@@ -8,7 +8,7 @@ from weightline.agent.launcher.keeper_record import SERVER_HOME, Exposure
 from weightline.agent.launcher.machine_tree import MachineTree
 from weightline.agent.launcher.mount_table import within
 from weightline.agent.launcher.needs import Needs
-from weightline.agent.launcher.system_paths import MIXED
+from weightline.agent.launcher.system_paths import KERNELS, MIXED
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -50,7 +50,7 @@ class AllowList:
         listed = (path for pattern in exposure.expose for path in self._tree.matches(pattern))
         self.exposed = {self._resolve_open(path)[0] for path in listed} - {""}
         """What the runtime's `expose` lists, all of which is writable."""
-        self._home, self._mixed = "", set[str]()
+        self._home, self._mixed, self._caches = "", set[str](), set[str]()
         if exposure.home.startswith("/"):
             self._guard(self._tree.resolve(exposure.home)[0])
         Needs(self, self._tree, environment).gather(exposure)
@@ -114,8 +114,15 @@ class AllowList:
 
     def _guard(self, home: str) -> None:
         """Nobody can list the secrets in a HOME, so a dot file there is shown only for its own sake."""
-        mixed = (self._tree.resolve(f"{home}/{name}")[0] for name in MIXED.split())
-        self._mixed = {path for path in mixed if not _lies_in(path, self.exposed)}
+        caches = ".cache", ".cache/huggingface", *KERNELS.split()
+        self._caches = {self._tree.resolve(f"{home}/{name}")[0] for name in caches}
+        for name in MIXED.split():
+            path, mode, _ = self._tree.resolve(f"{home}/{name}")
+            if not _lies_in(path, self.exposed):
+                if mode and not (path.startswith(f"{home}/.") or _lies_in(path, self._mixed)):
+                    # It was moved, as to a larger disk, and a link took its place.
+                    self._ways = dict.fromkeys(_folders_above(path), path) | self._ways
+                self._mixed.add(path)
         if home not in ("/", *TEMPORARY) and not _lies_in(home, self.exposed):
             self._home = home
             self._ways = dict.fromkeys(_folders_above(f"{home}/."), f"the dot files of {home}") | self._ways
@@ -150,10 +157,16 @@ class AllowList:
         folder, _, links = self._resolve_open(path)
         if any(within(folder, point) for point in self._tree.opaque):
             return
-        is_dot_file = self._is_dot_file(folder)
+        is_dot_file, is_cache = self._is_dot_file(folder), _lies_in(folder, self._caches)
+        is_mixed = folder in self._mixed
         while folder and not (mode := self._tree.resolve(folder)[1]):
             folder = folder.rpartition("/")[0]
-        if folder == self._home and (is_dot_file or not is_needed):
+        if folder in self._mixed or (folder and folder == self._home and (is_dot_file or not is_needed)):
+            if is_needed and not (is_cache or is_mixed):
+                raise Unhideable(
+                    f"the runtime names {path}, which does not exist yet and would be lost with the server, "
+                    f"since the dot files of {self._tree.home} are hidden; make it first"
+                )
             return
         if folder and mode and stat.S_ISDIR(mode) and self._add(folder, True, links):
             self.permit(folder, is_output=is_needed)
@@ -208,8 +221,8 @@ class AllowList:
             )
         self.narrowed.add(path)
         for entry in (f"{path}/{name}" for name in self._tree.names(path)):
-            is_left_out = self.hides(entry) or (path == self._home and self._is_dot_file(entry))
-            if not is_left_out and (found := self._tree.look(entry)):
+            is_guarded = entry in self._mixed or (path == self._home and self._is_dot_file(entry))
+            if not (is_guarded or self.hides(entry)) and (found := self._tree.look(entry)):
                 if isinstance(found, str):
                     self._links[entry] = found
                 else:

@@ -46,13 +46,13 @@ KERNELS = (
     ".triton .nv .cache/vllm .cache/sglang .cache/flashinfer .cache/torch_extensions .cache/torch/kernels"
 )
 """Where HOME has one of these, a server gets a lasting one of its own, in its cache folder."""
-MIXED = ".cache .cache/huggingface .cargo .config .local .local/share .local/state"
+MIXED = ".cache .cache/huggingface .cargo .config .local .local/share .local/share/uv .local/state"
 """In HOME. Many programs keep their keys in these, so only `expose` shows one whole."""
 MODELS_CODE = ".cache/huggingface/modules"
 """In HOME. A model's own code is copied there under its folder's name, so it is not shared unasked."""
 CODE_FOLDERS = ("bin", "sbin", "condabin", "libexec", "lib", "lib64")
 """The parts of an installation that are read-only."""
-HOME_CACHES = (".cache", ".cache/huggingface", ".cache/huggingface/hub", ".cache/torch", ".triton", ".nv")
+HOME_CACHES = ".cache .cache/huggingface .cache/huggingface/hub .cache/torch .triton .nv .config .local"
 """Libraries fail if they cannot write in these, so each that is not shown is private, wherever it leads."""
 LINKS = ("/var/run", "/etc/mtab")
 """These are kept as links, and show nothing by themselves. Docker's and NVIDIA's clients look in /var/run."""

@@ -70,7 +70,7 @@ class Builder:
         """The links that lead into the server's cache folder."""
         if home.startswith("/"):
             home = allowed.real(home)
-            caches = (allowed.real(f"{home}/{name}") for name in HOME_CACHES)
+            caches = (allowed.real(f"{home}/{name}") for name in HOME_CACHES.split())
             folders |= {path for path in caches if os.path.dirname(path) in frozen or not within(path, home)}
             self._keep_kernels(home, *exposure.kernels)
         self._private = {
