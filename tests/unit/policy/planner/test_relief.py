@@ -1,5 +1,7 @@
 """A machine that cannot read the origin gets its copies through one that can."""
 
+import pytest
+
 from tests.support.policy.planning import GB, Bench
 from weightline.records.plans import FetchDetail, StripeState
 from weightline.records.reasons import Code, Reason
@@ -33,6 +35,25 @@ def test_another_machine_fetches_for_a_start_that_cannot_move_and_status_names_t
     (notice,) = bench.planner.notices(bench.now)
     assert notice.startswith("m0 could not read the origin (it answered 403")
     assert not bench.planner.notices(bench.now + 601)
+
+
+@pytest.mark.parametrize("first", ["its own", "one that failed too", "a later one"])
+def test_an_outage_is_blamed_on_no_machine_whichever_fetch_ends_first(first):
+    bench, start = refused_start()
+    (other,) = bench.fetching("a:1") - {"m0"}
+    if first == "its own":
+        bench.hold("m0", "a:1")
+    elif first == "one that failed too":
+        hear(bench, other, "a:1")
+        hear(bench, other, "a:1", is_refused=False)
+    else:
+        bench.stop(start)
+        bench.step(1.0)
+        bench.step(1.0)
+        bench.start("a:1", machine=other)
+    for machine in other, "m19":
+        bench.hold(machine, "a:1")
+    assert not bench.planner.notices(bench.now)
 
 
 def test_that_fetch_ends_with_the_start():

@@ -238,6 +238,8 @@ class CopyIndex:
             self.set_slow(version, 0)
         if version not in host.held:
             host.called_off.add(version.name)
+        elif version.holders == host.bit:  # A quick fetch shows in no report.
+            self.refusals.served(fetch)
         self._reindex_fetches(host)
 
     def _reindex_fetches(self, host: MachineEntry) -> None:

@@ -57,6 +57,7 @@ class Fetch:
     blocked: bool = False
     is_stranded: bool = False
     """It cannot read the origin, and has no other source."""
+    was_stranded: bool = False
     roomless: Code | None = None
     """Why it waits, if a last copy must be read before that can make room."""
     waiting: dict[str, Start] = field(default_factory=dict)

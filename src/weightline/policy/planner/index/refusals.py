@@ -16,18 +16,28 @@ class Refusals:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
         self._latest: dict[MachineEntry, tuple[Fetch, str, float]] = {}
+        self._at_fault: set[MachineEntry] = set()
 
     def hear(self, fetch: Fetch, work: CopyWork, now: float) -> None:
         host, detail, reason = fetch.host, work.detail, work.reason
         fetch.is_stranded = False
         if detail and reason and reason.code is Code.ORIGIN_UNAVAILABLE:
             if any(stripe.is_stranded for stripe in detail.stripes):
-                fetch.is_stranded, self._latest[host] = True, (fetch, reason.message, now)
+                fetch.is_stranded = fetch.was_stranded = True
+                self._latest[host] = fetch, reason.message, now
                 self._fleet.refused |= host.bit
-        elif host in self._latest and detail and detail.sources == ("origin",) and work.bytes_per_s:
+        elif self._latest and detail and detail.sources == ("origin",) and work.bytes_per_s:
             self.forget(host)
+            self.served(fetch)
+
+    def served(self, fetch: Fetch) -> None:
+        """Those that wait for the same version are at fault, unless this one waited too, as in an outage."""
+        if not fetch.was_stranded:
+            waiting = fetch.version.fetches
+            self._at_fault |= {host for host, (its, _, _) in self._latest.items() if waiting.get(host) is its}
 
     def forget(self, host: MachineEntry) -> None:
+        self._at_fault.discard(host)
         self._latest.pop(host, None)
         self._fleet.refused = without(self._fleet.refused, host.bit)
 
@@ -36,13 +46,8 @@ class Refusals:
             self.forget(host)
 
     def notices(self, now: float) -> list[str]:
-        """Only a copy that another machine got with no such trouble shows that the fault is their own."""
         self.expire(now)
-        found = sorted(
-            (host.name, message)
-            for host, (fetch, message, _) in self._latest.items()
-            if host.usable and without(fetch.version.holders, self._fleet.refused)
-        )
+        found = sorted((host.name, self._latest[host][1]) for host in self._at_fault if host.usable)
         named = ", ".join(name for name, _ in found[:MAX_NAMED]) + (" and more" if found[MAX_NAMED:] else "")
         return [
             f"{named} could not read the origin ({message}), although other machines could; "
