@@ -484,6 +484,7 @@ async def test_an_adapter_may_be_renamed_or_merged(tmp_path, name, tensor):
         ("tokenizer.json", b'{"added_tokens": [],}'),
         ("config.json", b'{"model_type": "llama",}'),
         ("vocab.json", b"{" + b'"a": 1, ' * 200 + b"}"),
+        ("vocab.json", rb'{"!": 0, "\"": 1, "\\": 2, ' + b'"a": 1, ' * 200 + b"}"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )

@@ -66,6 +66,12 @@ def test_a_librarys_early_complaint_does_not_displace_the_exception():
     assert exit_reason(1, output).message == "the server exited with status 1: ValueError: no such layer"
 
 
+def test_nor_does_it_displace_a_later_error_that_has_no_level():
+    error = "llama_model_load: error loading model: no such tensor"
+    output = f"E0110 02:18:44.5 2 dnn.cc:8] Unable to register cuDNN\n{error}\ncleaning up before exit\n"
+    assert error in exit_reason(1, output).message
+
+
 def test_the_reason_is_one_short_line_whatever_the_output():
     message = exit_reason(-9, "".join(f"Error: {i}\x00\x07" + "x" * 5000 + "\r" for i in range(9))).message
     assert "signal 9" in message and message.isprintable() and len(message) < 1100

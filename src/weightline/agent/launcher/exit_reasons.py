@@ -61,11 +61,11 @@ def _telling_lines(output: str) -> list[str]:
             # Pydantic gives its complaint on the next line, indented.
             errors.append(match[2] + match[4] + (f": {following.strip()}" if following[:1] == " " else ""))
             raised += errors[-1:] if match[2] != "Error" else ()
-        elif _LEVELLED.search(line):
+        elif _LEVELLED.search(line) or (errors and not raised and _sounds_like_an_error(line)):
             errors.append(line)
     # Libraries print a bare "Error:" for much that the server gets over.
     first = raised or [*filter(_LEVELLED.search, errors)]
-    errors = errors or [line for line in lines if _ERROR.search(line) and not _HARMLESS.search(line)]
+    errors = errors or [*filter(_sounds_like_an_error, lines)]
     # The first error is usually the cause of the later ones, unless the server got over it.
     chosen = [line.strip() for line in (*_logged_errors(whole)[:1], *(first or errors)[:1], *errors[-1:])]
     last = [
@@ -74,6 +74,10 @@ def _telling_lines(output: str) -> list[str]:
         if not (errors and (_EXCEPTION.match(line) or _HARMLESS.search(line)))
     ]
     return list(dict.fromkeys(chosen + last))
+
+
+def _sounds_like_an_error(line: str) -> bool:
+    return bool(_ERROR.search(line) and not _HARMLESS.search(line))
 
 
 def _logged_errors(lines: list[str]) -> list[str]:

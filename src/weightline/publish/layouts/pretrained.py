@@ -41,7 +41,7 @@ _COMMON_NAMES = ("config.json", "params.json", "tokenizer.json", "vocab.json", "
 """Other programs use these names too, and their settings may have comments."""
 _KEY = re.compile(
     rb'"(architectures|model_type|world_size|peft_type|_class_name|added_tokens|n_layers)"\s*:'
-    rb'|"sentence_transformers\.|\A\s*\{\s*("[^"]+"\s*:\s*\d+\s*,\s*){100}'
+    rb'|"sentence_transformers\.|\A\s*\{\s*("([^"\\]|\\.)++"\s*:\s*\d+\s*,\s*){100}'
 )
 """It shows that a file of such a name is one of these libraries'. The last is how a vocabulary begins."""
 _OF_AN_ADAPTER = re.compile(
