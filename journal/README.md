@@ -654,6 +654,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [mirror_option_panics](bugs/mirror_option_panics.md) | A mirror's option could show a password, or end in a panic |
 | [mistyped_with_is_ignored](bugs/mistyped_with_is_ignored.md) | A mistyped `--with` name rolled a deployment and changed nothing |
 | [modelcar_layers_saved_as_tar](bugs/modelcar_layers_saved_as_tar.md) | Images were not read as a container runtime reads them |
+| [moved_cache_shows_the_hubs_token](bugs/moved_cache_shows_the_hubs_token.md) | A server read the hub's token where `~/.cache` had been moved to another disk |
 | [moved_directory_leaves_servers_behind](bugs/moved_directory_leaves_servers_behind.md) | An agent whose directory was moved disowned its servers |
 | [moved_site_brings_its_former_fleets_purges](bugs/moved_site_brings_its_former_fleets_purges.md) | A site that moved to another fleet brought its former fleet's purges along |
 | [moved_site_purges_its_former_fleets_files](bugs/moved_site_purges_its_former_fleets_files.md) | A site that had moved to another fleet deleted its former fleet's files |
@@ -740,7 +741,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [other_site_calls_a_mended_version_lost](bugs/other_site_calls_a_mended_version_lost.md) | A site called a version lost after another had mended it |
 | [other_site_gives_a_served_name_other_bytes](bugs/other_site_gives_a_served_name_other_bytes.md) | Another site saved other bytes under a name that was being served |
 | [outage_counts_towards_a_circle](bugs/outage_counts_towards_a_circle.md) | The controllers' absence counted as time that a budget and a repair had waited for each other |
+| [outage_is_blamed_on_one_machine](bugs/outage_is_blamed_on_one_machine.md) | After an outage of the origin, `status` told the operator to check a sound machine's credentials |
 | [outgoing_connection_takes_servers_port](bugs/outgoing_connection_takes_servers_port.md) | An outgoing connection took a server's port |
+| [output_under_a_dot_folder_vanishes](bugs/output_under_a_dot_folder_vanishes.md) | An output that a runtime named under a dot folder of `HOME` vanished with its server |
 | [own_hosts_file_gets_no_check](bugs/own_hosts_file_gets_no_check.md) | A container with its own /etc/hosts was never checked again |
 | [paddle_checkpoint_is_refused](bugs/paddle_checkpoint_is_refused.md) | A sound PaddlePaddle checkpoint was refused |
 | [param_runs_as_code_behind_a_shell_wrapper](bugs/param_runs_as_code_behind_a_shell_wrapper.md) | A param ran as code behind a shell wrapper |

@@ -23,13 +23,14 @@ Each trial held a file of 8,192 pages in one way, told the kernel to drop it wit
 | Pipes with the pages spliced in, among the server's own descriptors | 8,192, and 0 once it closed them | They last as long as the server, unless it closes what it inherits, as daemons and some wrappers do. An ordinary user, as whom the unit runs, got 192 MiB of pipes in all |
 | Such pipes held by `autofs` mounts in the server's namespace | Not run, since this kernel has no `autofs` | A server could not let go of these. But both the mount and large pipes need root |
 | fs-verity | Not run, since this kernel answered `EOPNOTSUPP` | It is the first case, and would remove the lockers altogether. It needs a file system that was made with the feature, and a second hash of each file as it is written |
+| A FUSE file system that checks each read | Not run | It is the first case too, and an ordinary user may mount one in a namespace. If its process dies, reads fail and are never wrong. But every fetch and read would have to go through it, or each copy would be in memory twice |
 | A private copy in a tmpfs of the server's namespace | Not run again | It is sound, and is how servers start before a write-back. It takes a copy of every byte and as much memory again for each server, which is the cost that a warm start avoids |
 
 [The earlier options](what-stays-open-about-copies.md#the-deaths-of-both-processes-that-lock-a-warm-starts-pages) are all further holders or faster signals.
 
 ## Choice
 
-It stays, as a limit. It is inherent in sharing the page cache as an ordinary user, on a file system that does not check its data. It is not inherent in Linux: fs-verity would remove it where an operator can have that, and Btrfs and ZFS already fail a read of a block that has rotted.
+It stays, as a limit. A model that checked this argument found that no further holder can remove it, but that it is the price of a design and no law: the private copy, FUSE and `direct_io = true` each remove it, for memory or time. It is inherent only in sharing the store's own page cache as an ordinary user, on a file system that does not check its data. fs-verity would remove it where an operator can have that, and Btrfs and ZFS already fail a read of a block that has rotted.
 
 A third holder would turn two deaths into three, and not remove the moment. The lockers are already in separate process groups and last in line for the kernel's killer, so what kills both is most likely a command that would name the third too.
 

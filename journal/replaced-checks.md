@@ -27,3 +27,16 @@ A model that wrote none of these changes checked each against its promise.
 | `test_slow_holders`, `test_warming`, `test_parts`, `test_chart_upgrade` | They lost the cases of 0.6.0 and 0.7.0 | They hold, since those programs are refused. A rollback of the chart to 0.8.0 is still tested |
 | `test_the_scrub_finds_rot_that_no_machine_has_met` | It tested the audit's own scrub, which [the fleet's](mirrors.md) replaced. That left no check of a scrub without a mirror | `the_scrub_finds_rot_with_no_mirror_and_no_holder` in `tests/support/simulation/store_stories.py`, which needs no holder either |
 | The simulation of memberships | A start in a cut was charged with the time that its agent needed to return from the step before, so each step now waits for the agent | The same, which gives that return 4 s. The longest in 18 seeds took 2.8 s |
+
+## Servers on damaged copies, and denied objects
+
+A model that wrote none of these changes checked them.
+
+| Check | Verdict |
+|---|---|
+| The simulation's referee and the fault suite's `ended_without_cause` excuse the stop of a plain start on wrong bytes | Right, but neither demanded it. The fake agent now does at every report, and so does `kept_on_damage` |
+| The fleet's `due_restarts` leaves out replicas with attachments | Right, but its own test still allowed their restart. `restarted_without_attachments` now forbids it |
+| The fake agent's loss of power no longer heals rot | Right. Without the change, both failing seeds blame a launch on a file whose bytes are sound |
+| `test_random_lives` lets a millisecond pass before a start | Right. Without it, the failing seed has the disk's check, the rot and the start at one instant |
+| A bare denial of an object in place is no longer a loss | Right. The test now also demands that the check before an eviction fails |
+| `test_none_comes_with_a_path_that_is_named` | Two of its paths now [fail the start](bugs/output_under_a_dot_folder_vanishes.md). A new test has a script try them, and makes the same search for secrets |

@@ -12,7 +12,9 @@ from tests.support.origin.fake_bucket import fake_bucket, refusal
 from tests.support.origin.stand_in import noise
 from tests.support.transfer.rig import until
 from weightline.common.config import OriginAccess
+from weightline.origin.examiner import Examiner
 from weightline.origin.layout import Kind, ObjectLink
+from weightline.origin.proof import Prover
 from weightline.origin.store import Origin
 from weightline.publish.upload import upload
 from weightline.records.reasons import WeightlineError
@@ -231,6 +233,10 @@ async def test_a_lack_of_rights_to_an_object_in_place_is_no_loss(on_s3, right, m
     with pytest.raises(WeightlineError, match=right or "Access Denied"):
         await cluster.leader.examine("m:1")
     assert not cluster.damaged("m:1") and not any("doomed" in key for key in bucket.objects)
+    # Nor does the check that comes before the eviction of a last copy pass.
+    manifest = (await cluster.origin.claim_of("m:1")).manifest
+    with pytest.raises(WeightlineError, match=right or "Access Denied"):
+        await Prover(Examiner(cluster.origin.bucket, cluster.origin.copies)).look(manifest.files)
 
 
 async def test_a_404_in_the_midst_of_a_read_is_not_remembered_as_wrong_bytes(on_s3):

@@ -23,9 +23,10 @@ from weightline.records.machines import Inventory
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.orders import Orders
 from weightline.records.plans import FetchDetail, Recipe, StripeState
+from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Meeting, Phase, Report
-from weightline.records.starts import Start, State
+from weightline.records.starts import PIN_RUNTIMES, Start, State
 
 CHUNK_BYTES = 1 << 20
 READY_TIMEOUT_S = 900.0
@@ -508,6 +509,9 @@ class FakeAgent:
 
     def _assert_shielded(self, report: Report) -> None:
         for holding in report.holdings:
+            if holding.phase is Phase.READY and holding.reason and holding.reason.cause == COPY_DAMAGED:
+                is_kept = holding.spec.keep_if_damaged or holding.spec.runtime in PIN_RUNTIMES
+                assert holding.owner or (is_kept and not holding.deployment), "a server runs on over damage"
             is_offered = holding.phase is Phase.READY and not holding.reason
             if is_offered and holding.start_id in self.servers and (rot := self._old_rot(holding.start_id)):
                 assert READINGS[holding.spec.runtime].can_shield, "a direct reader was offered on rot"

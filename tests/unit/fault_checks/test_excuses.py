@@ -138,3 +138,19 @@ def test_a_severed_link_makes_no_machine_silent(paused: str, violations: int) ->
     shown = call(120, LIVE, start("running", reason={"code": "machine_silent"}))
     history = History([shown, pause, sever | {"in_effect": 100, "deposing": 129}])
     assert len(list(false_silence(history))) == violations
+
+
+@pytest.mark.parametrize(
+    ("fields", "may_run_on"),
+    [
+        ({}, False),
+        ({"deployment": "d"}, False),
+        ({"keep_if_damaged": True}, True),
+        ({"runtime": "pin"}, True),
+    ],
+)
+def test_only_a_start_that_asked_for_it_runs_on_over_damage(fields, may_run_on):
+    reason = REASON | {"message": f"{REASON['message']}, so its answers may be wrong"}
+    shown = start("running", reason=reason, **{"keep_if_damaged": False} | fields)
+    found = reported([damage(135, "flip", "m0"), event(139, shown)])
+    assert ("kept_on_damage" not in found) == may_run_on

@@ -97,6 +97,8 @@ SOUND = [
 ]
 RESTART = [server(7, "died"), launch(8, process="y"), server(9, "load_ended", process="y")]
 NO_CATALOG = [fault(6, 20, "kill", "c0"), note(20, "no_catalog", asked=4.8, starts=["s"], old=[], **HOME)]
+BARE = [event(5.5, start(attachments={})), NO_CATALOG[0], NO_CATALOG[1] | {"asked": 5.2}]
+"""The catalog is away after the replica has given up its attachment."""
 SWAP = [
     call(5.2, "PUT /v1/deployments/d/attachments/sql", body={"version": "v:2"}, key="k"),
     server(5.3, "detached", name="sql", had=True),
@@ -148,10 +150,8 @@ PLANTED = [
     ("stream_broken", [event(9, start("placed"))]),
     ("launched_twice", RESTART),
     ("launched_twice", [*NO_CATALOG, server(7, "died"), launch(8, process="y", machine="m2")]),
-    (
-        "not_restarted",
-        [event(5.5, start(attachments={})), NO_CATALOG[0], NO_CATALOG[1] | {"asked": 5.2}, server(7, "died")],
-    ),
+    ("not_restarted", [*BARE, server(7, "died")]),
+    ("restarted_without_attachments", [*NO_CATALOG, *RESTART]),
     ("not_as_asked", [call(8, "POST /v1/starts", plain(), body=ASKED), launch(9, start="p", machine="m2")]),
     (
         "ended_without_cause",
@@ -211,7 +211,12 @@ PLANTED = [
 ]
 ALLOWED = {
     "nothing": [],
-    "a restart with no catalog": [*NO_CATALOG, *RESTART],
+    "a restart with no catalog": [*BARE, *RESTART],
+    "the same with an attachment, by an older agent": [
+        NO_CATALOG[0],
+        NO_CATALOG[1] | {"old": ["m0"]},
+        *RESTART,
+    ],
     "an undrained change of a name that no other replica has": SWAP,
     "a surge beyond the quota": [
         call(9, LIVE, start(team="ads", created_at=2), plain(team="ads", gpus=[1, 2, 3, 4]))

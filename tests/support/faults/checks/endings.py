@@ -12,6 +12,7 @@ from tests.support.faults.checks.history import (
     Sighting,
     Violation,
 )
+from tests.support.faults.record import Entry
 
 RESTARTED = {"kill", "wipe", "old_disk", "kill_child"}
 # These may fail a launch, but a server that already runs outlasts them.
@@ -92,6 +93,21 @@ def _is_mute(end: Sighting) -> bool:
     return end.start["runtime"] == "mute"
 
 
+def _outlasts_damage(start: Entry) -> bool:
+    return not start["deployment"] and (start["runtime"] == "pin" or start.get("keep_if_damaged", False))
+
+
+def kept_on_damage(history: History) -> Iterator[Violation]:
+    """A server runs on over a copy that is known to be damaged only if its start asked for that."""
+    if any(fault["action"] == "upgrade" for fault in history.faults):
+        return  # An agent of the last release lets it.
+    for name, sightings in history.sightings.items():
+        shown = (one.start for one in sightings if one.start["reason"] and "keep_if_damaged" in one.start)
+        kept = (start for start in shown if "may be wrong" in start["reason"].get("message", ""))
+        if not all(map(_outlasts_damage, kept)):
+            yield Violation("kept_on_damage", name)
+
+
 def _may_fail(history: History, end: Sighting) -> bool:
     name, machine = end.start["id"], end.start["machine"]
     known_from = history.known_from(name)
@@ -104,8 +120,7 @@ def _may_fail(history: History, end: Sighting) -> bool:
         return True  # Its stop may have been carried out, and then forgotten.
     ended_by = end.at + history.fault_clock_error_s
     has_run = any(one.state == "running" for one in history.sightings[name])
-    is_owners = end.start["runtime"] == "pin" or end.start.get("keep_if_damaged")
-    if (end.start["deployment"] or not (has_run and is_owners)) and _had_wrong_bytes(history, end):
+    if not (has_run and _outlasts_damage(end.start)) and _had_wrong_bytes(history, end):
         return True
     if has_run and end.start["runtime"] == "pin":
         return history.suffered(machine, known_from, ended_by, RESTARTED)
@@ -192,4 +207,4 @@ def _may_not_arrive(history: History, end: Sighting) -> bool:
     return code in NEED_NO_FAULT or history.had_trouble(list(history.troubles), since, end.at)
 
 
-CHECKS = [ended_without_cause, false_reason]
+CHECKS = [ended_without_cause, kept_on_damage, false_reason]

@@ -144,6 +144,21 @@ def not_restarted(record: FleetRecord) -> Iterator[Violation]:
     return (Violation("not_restarted", id) for id, is_back in due_restarts(record) if not is_back)
 
 
+def restarted_without_attachments(record: FleetRecord) -> Iterator[Violation]:
+    """Routers would send the new server requests for what only the old one had."""
+    runs, spans = by(launches(record), "start"), _attached_spans(record)
+    for outage in record.of["no_catalog"]:
+        sightings = record.sites[outage["site"]].here.sightings
+        for id in outage["starts"]:
+            start = next(one.start for one in sightings[id] if one.at > outage["asked"])
+            ends = {end for each in _offered(start).items() for _, end in spans[server_of(start), 0, *each]}
+            again = (
+                run["at"] for run in runs[server_of(start)] if outage["asked"] < run["at"] < outage["at"]
+            )
+            if start["machine"] not in outage["old"] and not ends.isdisjoint(again):
+                yield Violation("restarted_without_attachments", id)
+
+
 def deadline_missed(record: FleetRecord) -> Iterator[Violation]:
     alive = by(record.of["member_alive"], "machine")
     for drain in record.of["deadline"]:
@@ -156,4 +171,11 @@ def deadline_missed(record: FleetRecord) -> Iterator[Violation]:
             yield Violation("deadline_missed", f"{drain}, but {late[-1]}")
 
 
-CHECKS = [attachments, lists_of_endpoints, silent_offered, not_restarted, deadline_missed]
+CHECKS = [
+    attachments,
+    lists_of_endpoints,
+    silent_offered,
+    not_restarted,
+    restarted_without_attachments,
+    deadline_missed,
+]
