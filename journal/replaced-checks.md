@@ -17,7 +17,7 @@ A model that wrote none of these changes checked each against its promise.
 
 | Test | What changed | Verdict |
 |---|---|---|
-| `commit_checker.check_group` | A group's survivors may drain beside a lost server | It was too loose, since it allowed that for any server with a reprieve. It now asks for one that is draining |
+| `commit_checker.check_group` | A group's survivors may drain beside a lost server | It was too loose, since it allowed that for any server with a reprieve. It now asks for one that is draining or that an operator has given up. Asking only for the first failed on seed 43 of the groups, where the leader had yet to learn whether that machine was heard, and so rightly drained |
 | `test_returns`, `test_group_life` | A group drains if a member that is heard is declared dead | They hold. The group must stop serving at once, and a silent member still gets no drain |
 | `test_exact_clones` | A physical machine's reboot gives `lost` | It holds, by promise 3.10. A new case keeps `failed` for the same boot |
 | `test_ordering` | A later rule of 0.7.0 no longer replaces another | It holds, since the safer rule stays and no program of 0.7.0 can run |

@@ -4,12 +4,18 @@ from collections.abc import Sequence
 
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Change
-from weightline.records.machines import Reprieve
+from weightline.records.machines import Machine, Reprieve
 from weightline.records.manifests import Manifest
 from weightline.records.starts import EndedStart, Start, State
 from weightline.records.versions import Version
 
 _ORDER = list(State)
+
+
+def _may_drain(machine: Machine, server: str) -> bool:
+    """An operator may give a machine up before a new leader knows whether it is heard."""
+    reprieve = machine.reprieves.get(server)
+    return reprieve is Reprieve.DRAIN or (reprieve is not None and machine.dead_by_operator)
 
 
 class CommitChecker:
@@ -45,8 +51,7 @@ class CommitChecker:
             drains = replica and all(
                 members[rank].stop_at
                 if rank in members
-                else self.state.machines[machine].reprieves.get(f"{replica.server_id}-r{rank}")
-                is Reprieve.DRAIN
+                else _may_drain(self.state.machines[machine], f"{replica.server_id}-r{rank}")
                 for rank, machine in enumerate(() if stopped or awaited else replica.machines)
             )
             assert stopped or awaited or drains, f"a part of {name} is left holding GPUs"
