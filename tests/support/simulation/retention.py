@@ -158,9 +158,13 @@ class Stream(SharedNames):
         theirs = {name for site in self.removed for name in self.fleet.sites[site].state.versions}
         unpurged = self._unpurged()
         # An earlier rule may have kept fewer, so the last two that remain need not be the last two saved.
-        records = (v for site in self._trusted() for v in self.fleet.sites[site].state.versions.values())
+        records = [v for site in self._trusted() for v in self.fleet.sites[site].state.versions.values()]
         usable = unpurged - {each.name for each in records if each.retired}
-        newest = [name for name in self.saved if name in usable][-2:]
+        # A tag that one site claimed and only another saved, in a retry, displaces none.
+        sure = usable & {each.name for each in records if not (each.republished_at and each.taken_in_at)}
+        counted = [name for name in self.saved if name in sure][-2:]
+        since = self.saved.index(counted[0]) if len(counted) == 2 else 0
+        newest = [name for name in self.saved[since:] if name in usable]
         late = unpurged - {*newest, *self.deployed, *theirs}
         return f"a rule leaves old releases: {sorted(late)}" if late else None
 
