@@ -30,7 +30,7 @@ NAMING_NOTHING = {
     *("reload", "create", "alias", "attached", "filter", "window_s", "search", "show", "before"),
     "digest",  # It is compared only with that of the version, which is checked.
     "focus",  # Like a search, it finds nothing of another team's.
-    *("mirrored", "progress"),
+    *("mirrored", "progress", "keep_if_damaged"),
 }
 UNLOGGED = {
     *("create_starts", "stop_start", "stop_starts", "steer_pods", "describe_nodes"),
