@@ -109,3 +109,13 @@ async def a_store_that_keeps_records_but_no_bytes_is_filled(world: WithMirror, a
     del world.mirror.objects[key]
     await asyncio.sleep(60)
     assert content in world.mirror.objects.values()
+
+
+@story
+async def a_copy_that_somebody_else_has_marked_is_replaced(world: WithMirror, a: SimulatedSite) -> None:
+    """A site of release 0.8.0 marks what it finds damaged, and asks nobody to mend it."""
+    await _save_in_both(world, a)
+    (key,) = _copies(world.mirror)
+    world.mirror.objects[layout.copy_at(key).mark_key] = b""
+    await asyncio.sleep(60)
+    assert len(_copies(world.mirror)) == 2

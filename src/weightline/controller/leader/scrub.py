@@ -62,8 +62,9 @@ class Scrub:
             if store.id in (known.whole_in if known else (ORIGIN,)):
                 self._upkeep.require_present(store)
                 copies = (await store.copies.find([sha256]))[sha256]
-                # A bucket's rule may take the large objects and leave their records.
-                own = [each for each in copies if each.kind is Kind.STORED and not each.unfit]
+                # A bucket's rule may take large objects and leave their records. A mark counts only beside
+                # a mirror, which mends it, since the audit may have found a marked copy right.
+                own = [each for each in copies if each.kind is not Kind.LINKED and (known or not each.unfit)]
                 if not copies or (own == copies and not await store.copies.dependable(own)):
                     await core.names.make_known([name] * (known is None))
                     return True
