@@ -63,5 +63,6 @@ These are single runs on a host whose cores were nearly all busy.
 | What enters a site for five releases that each change 0.7% of 42 MB | Over 130 MB | 2.0 MB |
 | What a narrow site reads of three victims of 24 MB | 72 MB | Nothing |
 
-The second row is a miss. The lab's origin hashes no faster than it sends, and each victim there is as large as the new version, so the starts wait until seven
-versions have been hashed. Hashing at the origin frees the sites' links, and gains time only as far as the origin's disk is faster than its network.
+The second row is a miss. The lab's origin hashes no faster than it sends, which is four times a machine's link, and each victim is as large as the new version.
+That accounts for about two floors beside the fetch. The rest was not traced, but the slowest starts had been moved to other machines meanwhile.
+Hashing at the origin frees the sites' links, and gains time only as far as the origin's disk is faster than its network.
