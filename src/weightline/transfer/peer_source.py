@@ -19,7 +19,7 @@ from weightline.transfer.wire import ChunkRequest, Complaint, frame_of
 WINDOW_S = 0.05
 MAX_WINDOW_BYTES = 128 * 1024 * 1024
 RUNS_IN_WINDOW = 4
-SLOW_RUN_S = 0.15
+SLOW_RUN_S = 0.2
 """A slow stripe gathers small chunks for so long, up to the size of a large one, before Python counts them.
 
 Peers get each chunk at once all the same. See journal/fewer-wake-ups.md.

@@ -131,6 +131,8 @@ class WriteBack:
                 elif begun:
                     count, size = self._wait_for_oldest(batch, begun)
                     begun, begun_bytes = begun - count, begun_bytes - size
+                    if not batch and GATHER_S <= time.monotonic() - began_at < TURN_S:
+                        batch = self._take_batch()
                 else:
                     break
             return time.monotonic() >= began_at + GATHER_S

@@ -40,7 +40,8 @@ class DiskBlocks:
         """When each block of a span that is about to be read through the cache was last seen absent."""
         now, end = time.monotonic(), min(stop + LOOK_AHEAD_BYTES, self._hashes.entry.bytes)
         with suppress(OSError), files.open_file(path) as file:
-            if kernel.is_local(file.fileno()):
+            # An empty span stands for the first bytes, whose reading brings nothing in if they are cached.
+            if kernel.is_local(file.fileno()) and (stop or 0 in kernel.cached_pages(file.fileno(), 0, 1)):
                 pages, step = (
                     kernel.cached_pages(file.fileno(), start, end - start),
                     BLOCK_BYTES // mmap.PAGESIZE,
