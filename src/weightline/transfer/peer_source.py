@@ -60,10 +60,13 @@ class PeerSource:
         # Runs shorten towards the end, since other stripes can help only with what has not been asked for.
         last_bytes = self._copy.stripes.lacking_bytes[self._stripe] // (2 * RUNS_IN_WINDOW)
         slow_bytes = min(int(bytes_per_s * SLOW_RUN_S), WINDOW_CHUNK_BYTES, last_bytes)
-        self.mover.run = max((self._run_bytes, RUN_S), (slow_bytes, SLOW_RUN_S))
+        # Between sites the window also bounds the queues, so it must not grow.
+        round_trip_s = self._connections[0].stream.round_trip_s
+        is_slow = slow_bytes > self._run_bytes and not round_trip_s
+        self.mover.run = (slow_bytes, SLOW_RUN_S) if is_slow else (self._run_bytes, RUN_S)
         least_run_bytes = max(self.mover.run[0], (self._width - 1) * self._chunk_bytes)
         near_bytes = min(max(bytes_per_s * WINDOW_S, RUNS_IN_WINDOW * least_run_bytes), MAX_WINDOW_BYTES)
-        if round_trip_s := self._connections[0].stream.round_trip_s:
+        if round_trip_s:
             return (
                 near_bytes
                 + bytes_per_s * ROUND_TRIPS_IN_WINDOW * round_trip_s
