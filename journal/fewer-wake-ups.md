@@ -62,7 +62,7 @@ Larger pipes would allow splicing in several threads, but need a capability that
 
 A launch of 128 MiB takes about 120 ms of processor time. The server has over half: 33 to hash, about 15 to map and unmap, and about 13 to start Python. The agent has about 35, and the keeper with the confinement about 20.
 
-- Each of the two checks asked which of a file's first 32 MiB were cached, which took 4 ms in all. It now asks only if the first page is absent. The agent's part went from 31 to 39 ms to 31 to 37, so this is within the noise of a whole run.
+- Each of the two checks asked which of a file's first 32 MiB were cached, which took 4 ms in all. It now asks only if the first page is absent. The agent's part was 31 to 39 ms before and 31 to 37 after, so whole runs do not show it.
 - We suspected the kernel's one lock on mounts, but all 91 mounts take 1 ms.
 - The allow list takes 11 ms, with no hot spot. A waiting keeper could build it during the fetch, but would have to repeat its 270 looks at the launch. That would save about 8 ms, and was not built.
 - The 50 to 60 ms of a fetch's first second had no hot spot either, and were left.

@@ -304,3 +304,10 @@ def test_a_later_start_needs_only_the_blocks_that_were_read_before_it_came(subje
     assert found.sound and found.read_bytes == 6 * BLOCK_BYTES
     subject.rot(3)
     assert not subject.read_disk(time.monotonic()).sound
+
+
+def test_the_mapper_has_room_for_its_pipes_before_the_first_lock(subject):
+    """Growing the table later would keep the first warm start waiting."""
+    subject.check()
+    with open(f"/proc/{subject.residency.new_place()[0]._process.pid}/status") as status:
+        assert int(status.read().partition("FDSize:")[2].split()[0]) >= 1024
