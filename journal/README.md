@@ -171,6 +171,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [simulating-faults](simulating-faults.md) | The seeded simulation of real controllers | |
 | [stand-ins](stand-ins.md) | Passing the world in, the fakes that remain, and the size of an install | |
 | [honest-benchmarks](honest-benchmarks.md) | Full disks that are as slow as their links, for any release | |
+| [where-the-time-goes](where-the-time-goes.md) | The phases of a burst in 0.8.0, and after each change | |
 | [figures-of-0.5.0](figures-of-0.5.0.md) | Bursts of 0.5.0 on one host, and on 50 and 1,000 separate machines | |
 | [lab-sites](lab-sites.md) | Narrow, long links between sites without root, and what a site costs | |
 | [cutting-links](cutting-links.md) | Partitions and crashes without root | Where the nodes read the switch, by stand-ins |
@@ -287,6 +288,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [changes_has_no_detail_of_a_release](bugs/changes_has_no_detail_of_a_release.md) | `changes` had no detail for a new runtime, a new param or a rollback |
 | [changes_leave_out_writes](bugs/changes_leave_out_writes.md) | `changes` left out a repair, and hid from a team an attachment to its replica |
 | [chart_drops_a_controller_that_is_down](bugs/chart_drops_a_controller_that_is_down.md) | The chart dropped a controller that was down |
+| [bursts_flatter_the_product](bugs/bursts_flatter_the_product.md) | The benchmark of bursts hid most of a wait |
 | [check_gets_symbolic_links](bugs/check_gets_symbolic_links.md) | `--check` got symbolic links |
 | [checker_probes](bugs/checker_probes.md) | The fault suite's checker excused more than the promises do |
 | [chmod_hides_an_unfinished_rsync](bugs/chmod_hides_an_unfinished_rsync.md) | After a `chmod`, an unfinished rsync was saved as a mix of two checkpoints |

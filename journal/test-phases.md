@@ -36,7 +36,7 @@ It also lost about a minute at the end of each of three phases, and one file too
 the seeds inherit each core that comes free. The clusters have 24 workers, the quick contract tests come last, and three long files are
 shared out test by test. Those changes have yet to be timed.
 
-A run beside eight other busy sessions got under a third of the host, although they all had a lower priority, and one simulation hit
+A run beside eight other busy process groups got under a third of the host, although they all had a lower priority, and one simulation hit
 its limit of 300 s. The cause was `sched_autogroup`. CI needs a host of its own.
 
 ## What could fail by chance

@@ -228,3 +228,9 @@ def test_the_schedulers_deadline_fails_a_start_that_waits_for_a_dead_origin():
     starts = (StartEvent(at_s=at_s, version="a:1", replicas=1, hold_s=1) for at_s in (1, 900))
     summary = simulate(small(outage, *starts), OURS).summary
     assert (summary.starts, summary.failed) == (2, 1)
+
+
+@pytest.mark.parametrize("name", ["standard-burst", "sole-victims", "deep-disks", "parts-burst"])
+def test_no_replica_of_a_burst_ends_while_another_may_wait(name):
+    holds = [event.hold_s for event in generate(name).events if isinstance(event, StartEvent)]
+    assert holds and min(holds) > 10 * RECIPES[name].floor_s
