@@ -4,6 +4,7 @@ import signal
 from pathlib import Path
 from types import SimpleNamespace
 
+import psutil
 import pytest
 from aetcd import rpc
 from msgspec.structs import replace
@@ -74,6 +75,9 @@ async def test_a_member_without_a_quorum_refuses_instead_of_answering(replicas: 
     pids = [replicas.catalogs[name].replica.process.pid for name in ("c1", "c2")]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
+    # The signal takes effect only once one of the threads has had a core.
+    threads = [thread.id for pid in pids for thread in psutil.Process(pid).threads()]
+    await until(lambda: all(psutil.Process(each).status() == psutil.STATUS_STOPPED for each in threads))
     with pytest.raises(WeightlineError, match="unavailable"):
         await replicas.catalogs["c0"].barrier()
     with pytest.raises(WeightlineError, match="unavailable"):
