@@ -536,6 +536,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [halted_group_keeps_a_part_of_its_room](bugs/halted_group_keeps_a_part_of_its_room.md) | A halted deployment of groups kept idle GPUs for good |
 | [hard_link_fails_a_publish](bugs/hard_link_fails_a_publish.md) | A new hard link failed a publish as a change |
 | [head_passes_for_an_adapter](bugs/head_passes_for_an_adapter.md) | An adapter's folder with only an extra head, and settings with a stray comma, were saved |
+| [head_start_makes_folders_beyond_the_cap](bugs/head_start_makes_folders_beyond_the_cap.md) | A fetch that began ahead of its victims made folders beyond the cap |
 | [healed_group_is_killed_with_no_drain](bugs/healed_group_is_killed_with_no_drain.md) | A group that was cut off whole was killed as the cut healed |
 | [hedging_test_raced_the_clock](bugs/hedging_test_raced_the_clock.md) | A test of repeated requests failed now and then |
 | [heirs_restore_takes_the_old_clusters_purge](bugs/heirs_restore_takes_the_old_clusters_purge.md) | An heir's restore took on what the old cluster did after its return |

@@ -40,3 +40,18 @@ A model that wrote none of these changes checked them.
 | `test_random_lives` lets a millisecond pass before a start | Right. Without it, the failing seed has the disk's check, the rot and the start at one instant |
 | A bare denial of an object in place is no longer a loss | Right. The test now also demands that the check before an eviction fails |
 | `test_none_comes_with_a_path_that_is_named` | Two of its paths now [fail the start](bugs/output_under_a_dot_folder_vanishes.md). A new test has a script try them, and makes the same search for secrets |
+## Tests of evictions and evidence that changed in 0.9.0
+
+A model that wrote none of these changes read each against its promise.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `test_custody`, on a custodian that leaves another | It needs a look, and the other's read only if the origin is away | It holds for promise 2.5, and a loss beside a rotten custodian is still tested. It asks less than 0.8.0 did: rot at the origin beside a rotten custodian is now among [the limits](../docs/concepts/last-copies.md#limits) |
+| `test_custody` on reading ahead, `test_shared_proofs`, `test_turns`, the turns in `test_shared_names` | Deleted with that code | They hold. `test_reserve` shows that no proof outlasts its eviction, and `test_confirming` that no look counts where a read has found rot |
+| `test_old_evidence` | Rot that follows a read must be found by the next question | It is stricter, and was an xfail |
+| `test_resumed_proofs`, `test_slow_proofs`, `test_proof_traffic` | They run against an origin that does not hash | They hold for stores that are read whole. No test resumes a broken hash at the own origin |
+| `test_mirrors`, `test_disk_faults` | They ask the agents' own evidence, and both kinds of read | They hold, or are stricter |
+| `test_last_copies` | A start that awaits its victim is fetching | It holds, since it also asks that the victim stays |
+| The simulation of losses | Every holder counts for custody, and it has head starts, crashes and pinned victims | It is stricter. Its new check of the reserve excuses the copies that the manual spares, and takes the agent's word for marked ones |
+| `test_rebuilding`, `test_costs` | Caps leave room for the reserve, and waits follow the table of evidence | They hold. The rebuilds still need an eviction |
+| `test_in_memory` | A base goes only with its release, so a release without one comes from a purge or from 0.8.0 | They hold. The deleted xfail can still happen after damage to a base, or on a disk that 0.8.0 left |

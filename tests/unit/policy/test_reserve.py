@@ -3,11 +3,14 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.agent.fake_agent import manifest_of
 from tests.support.policy.custody import MB, Cluster
 from weightline.policy.agent import events
 from weightline.policy.agent.last_copies import LAST_COPIES_WAIT_S
+from weightline.policy.agent.layout import staged_path
+from weightline.policy.footprint import overhead
 from weightline.records import commands
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code
@@ -209,6 +212,20 @@ def test_with_the_reserve_spent_a_start_waits_for_its_victims():
     cluster.cache("huge:1", "m0")
     cluster.cache("new:1", "m0")
     assert not cluster.nodes["m0"].agent.had_head_start and cluster.origin_reads == [("m0", "huge:1")]
+
+
+def test_it_waits_too_if_the_free_space_would_not_hold_the_versions_folders():
+    deep = replace(manifest_of("new:1", new=2 * MB), folders=tuple(f"{n:03}" for n in range(256)))
+    cluster = Cluster(1, manifest_of("old:1", old=19_300_000), deep, cap_bytes=20 * MB)
+    cluster.cache("old:1", "m0")
+    assert free_mb(cluster) > 0.3 and overhead(deep).bytes + 19_300_000 > 20 * MB
+    silence_origin(cluster)
+    start = cluster.start("new:1", "m0")
+    cluster.run(1)
+    assert not cluster.nodes["m0"].agent.disk.find(staged_path("new:1"))
+    del cluster.answer
+    cluster.run(1)
+    assert cluster.latest(start).state is State.RUNNING
 
 
 def test_a_proof_counts_only_for_the_eviction_that_asked_for_it():

@@ -35,7 +35,7 @@ from weightline.policy.agent.rebuilds import Rebuilds
 from weightline.policy.agent.recovery import recover
 from weightline.policy.agent.reserve import Reserve
 from weightline.policy.agent.stages import Admit, Stages
-from weightline.policy.footprint import Footprint, Room, footprint, total_of
+from weightline.policy.footprint import Footprint, Room, footprint, overhead, total_of
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.names import is_delta, version_of
@@ -584,8 +584,9 @@ class Store:
         is_first = not (attempt.had_head_start or copy_folder(version) in usage.leftovers)
         if not (is_plain and is_first and needs.guided and version in needs.awaited):
             return False
-        growth = usage.growth(newcomers)
-        return LEAST_HEAD_START * growth < usage.capacity_bytes - usage.used_bytes < growth
+        # Its folders and its record are made at once.
+        growth, at_once = usage.growth(newcomers), overhead(attempt.manifest).bytes
+        return max(LEAST_HEAD_START * growth, at_once) < usage.capacity_bytes - usage.used_bytes < growth
 
     def _follow_head_start(self, copy: Copy, needs: Needs, now: float) -> None:
         """Evicts its victims, or others if one cannot go. No other copy is reserved meanwhile."""
