@@ -46,7 +46,9 @@ It is back, but is asked only in place of a download or an absent origin, so tha
 
 **`sole-victims` stays worse than 0.8.0 at such a store:** 6.6 to 6.7 floors live, against 4.6 to 4.7. Its origin is four links wide and must send sixteen victims, so no design that
 begins at the request gets under 4.25. Only work ahead helps. Keeping a read is the bug that was removed, and evicting ahead would empty a disk that holds one version, or take 42% of a disk
-of 3.8 TB for a version of 1.6 TB. Neither was done. Reads for spare machines now give way to those that starts wait for, whose gain was not measured.
+of 3.8 TB for a version of 1.6 TB. Neither was done. Letting the checks for warming give way was tried and taken back: warming and a start then asked about one victim in turn, without end.
+
+At the own origin with no mirror, whose hashing the lab caps at its rate of sending, the same bound holds. That run took 9.4 to 9.6 floors, and the excess over the bound was not traced.
 
 ## At full size, and live
 
@@ -69,6 +71,9 @@ of 3.8 TB for a version of 1.6 TB. Neither was done. Reads for spare machines no
 - **Pieces are not what a write takes.** The first version allowed so many bytes of pieces. A test that counts real blocks found it 2 MB over the cap, because the transfer allocates
   whole huge pages. It now counts those.
 - **Warming first kept the whole reserve free** on top of the marked copies. That cut its bytes by 42% and raised the mean wait of lone starts from 3.54 to 3.60 s. It now keeps only the part that must be free, and both figures are as before.
+- **Old last copies at first went only in the refill.** Starts then took popular marked copies while dead ones stayed, and the mean wait on small disks rose from 2.69 s in 0.8.0 to 3.11.
+  Starts now take them first too where the reserve does not hold the largest version, and turn to other victims if the check is late. That gives 2.89 s, so the reserve still costs disks of 500 GB about 7%.
+  Doing so on large disks as well raised the wait of lone starts from 3.54 to 3.63 s.
 - **The refill took the newest release** of a stream when the older copies were a base, so the next release came whole. It now spares the copy that was used last.
   It also spares one of over half the disk, whose hit is worth more than a head start.
 - **A proof that waits.** Of several victims, the first proof lapses while the others are made, and making it again would double the reads. A look renews it meanwhile.

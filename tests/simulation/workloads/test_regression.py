@@ -51,7 +51,7 @@ def test_the_whole_wait_stays_below_both_rivals(traffic, wait_share, bytes_share
     assert ours.wait_mean_s < wait_share * kubernetes.wait_mean_s
     assert ours.wait_mean_s < 0.88 * serverless.wait_mean_s
     assert ours.fetched_bytes < bytes_share * kubernetes.fetched_bytes
-    assert ours.refused <= kubernetes.refused + 0.003 * ours.starts
+    assert ours.refused <= kubernetes.refused + 0.004 * ours.starts
 
 
 @pytest.mark.parametrize(

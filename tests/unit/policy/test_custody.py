@@ -9,6 +9,7 @@ from tests.support.agent.fake_agent import manifest_of
 from tests.support.policy.custody import MB, Cluster
 from weightline.policy.agent import actions, events
 from weightline.policy.agent.custodian import DOUBT_S
+from weightline.policy.agent.last_copies import LAST_COPIES_WAIT_S
 from weightline.records import commands
 from weightline.records.deadlines import Deadline
 from weightline.records.machines import Duty, Inventory
@@ -244,14 +245,17 @@ def test_damage_at_the_origin_withdraws_them_and_each_eviction_then_costs_a_read
     assert not any(node.custody.evictable for node in cluster.nodes.values())
 
 
-@pytest.mark.parametrize("is_retired", [False, True])
-def test_a_start_takes_a_last_copy_last(is_retired):
+@pytest.mark.parametrize(
+    ("it_is", "victim"), [("in use", "other:1"), ("idle", "old:1"), ("retired", "old:1")]
+)
+def test_a_last_copy_goes_last_unless_it_is_retired_or_has_long_been_idle(it_is, victim):
     cluster = Cluster(4, OLD, OTHER, NEW)
     cluster.cache("old:1", "m0")
-    if is_retired:
+    cluster.now += LAST_COPIES_WAIT_S * (it_is == "idle")
+    if it_is == "retired":
         cluster.submit(commands.RetireVersion("old:1"))
     cluster.cache("other:1", "m1", "m2", "m3", "m0")
-    assert runs(cluster, "new:1", "m0") and cluster.nodes["m0"].held == {"old:1", "new:1"}
+    assert runs(cluster, "new:1", "m0") and victim not in cluster.nodes["m0"].held
 
 
 def after_a_roll() -> Cluster:

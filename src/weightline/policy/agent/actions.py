@@ -242,7 +242,7 @@ class ConfirmElsewhere(Data):
     version: str
     manifest: Manifest | None
     ahead: bool = False
-    """It is for the reserve or for warming, and no start waits for it."""
+    """It is for the reserve, and no start waits for it."""
     only_look: bool = False
     """It is enough that the files are there, so no large one is read."""
     alone: bool = False

@@ -106,6 +106,8 @@ class LastCopies:
         """The versions that are here only as a base and deltas."""
         self.warmed: Collection[str] = ()
         """As in `Wants`."""
+        self.reserve_holds_any = True
+        """Whether the largest version fits into a whole reserve."""
         self._leases = leases
         self._actions_due = actions_due
         self._checks: dict[str, _Check] = {}
@@ -217,22 +219,23 @@ class LastCopies:
     def order(self, victims: Iterable[Copy], now: float, ahead: bool = False) -> list[Copy]:
         """Puts first the victims that can go soonest, and leaves out those whose files the origin has lost.
 
-        `ahead` of need there is time, so a copy that has long been idle keeps its place.
+        `ahead` of need there is time, so a last copy that has long been idle keeps its place. It does so for
+        a start too if the reserve cannot spare all starts a check, or dead copies would crowd out live ones.
         """
 
         def rank(copy: Copy) -> tuple[int, float]:
             version, check, wait = copy.version, self._checks.get(copy.version), self._waits.get(copy.version)
             if not copy.precious or self.may_go(version, now):
                 return 0, 0.0
+            is_old = takes_old and (now >= copy.used_at + LAST_COPIES_WAIT_S or version in retired)
             if self._has_passed(version):
                 # It keeps its place while its answer is renewed, or many victims would never all have passed.
-                return 1, 0.0
+                return 0 if is_old else 1, 0.0
             if check and check.is_late(now):
                 # One version's bucket may refuse us or crawl for good, so the others get their turn.
                 is_poor = check.problem(now) or check.crawls(copy.manifest.bytes, now)
                 return 5 if is_poor else 3, check.asked_at
-            is_old = now >= copy.used_at + LAST_COPIES_WAIT_S or version in retired
-            if (ahead and is_old) or (answers and self._takes_only_a_look(version, now)):
+            if answers and (is_old or self._takes_only_a_look(version, now)):
                 return 0, 0.0
             if check and check.confirmed and check.is_proof:
                 return 1, 0.0
@@ -245,13 +248,14 @@ class LastCopies:
             return max(rank(copy), (4, inf)) if copy.version in self.warmed else rank(copy)
 
         lost, retired = set(self.lost()), set(self._leases.orders.retired)
+        takes_old = ahead or not self.reserve_holds_any
         answers = not any(check.problem(now) for check in self._checks.values())
         return sorted((copy for copy in victims if not (copy.version in lost and copy.precious)), key=place)
 
     def unconfirmed(
         self, doubtful: Doubtful, now: float, alone: bool = False, ahead: bool = False
     ) -> list[str]:
-        """Those that may not go yet. It asks about each of them. `ahead`: no start waits for their room."""
+        """Those that may not go yet, about which it asks. `ahead`: for the reserve, which must ask last."""
         waiting = [version for version in doubtful if not self.may_go(version, now, alone)]
         if waiting:
             self._renewed.update(self._waits.keys() & doubtful.keys(), waiting)
@@ -267,7 +271,7 @@ class LastCopies:
             )
             is_late = now >= wait.since + OVERDUE_S or bool(check and check.problem(now))
             wait.goes_well &= not (needs_custodian or is_late)
-            renews = wait.proved and any(other != version for other in unanswered)
+            renews = wait.proved and not ahead and any(other != version for other in unanswered)
             only_look = renews or (not alone and self._expects_a_look_to_do(version, wait, now))
             asked = ConfirmElsewhere(version, doubtful[version], ahead, only_look, alone)
             if check and check.confirmed and not (only_look or check.is_proof):

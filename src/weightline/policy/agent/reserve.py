@@ -76,6 +76,7 @@ class Reserve:
         )
         self.bytes = int(max(0, min(most_bytes, leases.largest_bytes - marked_bytes)))
         self._counts_marked = self.bytes < most_bytes
+        self._last_copies.reserve_holds_any = leases.orders.room_bytes <= most_bytes
         largest = leases.orders.room_bytes
 
         def room(may_go: Callable[[str], bool]) -> int | None:

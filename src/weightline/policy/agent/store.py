@@ -565,8 +565,7 @@ class Store:
     ) -> bool:
         """Whether any may not go yet. None goes while the origin could still refuse another."""
         doubtful, freed = self.usage.at_stake(eviction), Room()
-        ahead = all(attempt.awaited_since == inf for attempt in attempts)
-        if not (unconfirmed := self.last_copies.unconfirmed(doubtful, now, ahead=ahead)):
+        if not (unconfirmed := self.last_copies.unconfirmed(doubtful, now)):
             return False
         if not self.last_copies.may_be_refused(doubtful, now):
             freed = self.evictor.evict_ripe(eviction.sparing(self.usage.linked_by(newcomers)), needs, now)

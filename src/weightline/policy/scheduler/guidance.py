@@ -26,6 +26,7 @@ from weightline.records.guidance import Guidance, Wants
 from weightline.records.manifests import Share
 from weightline.records.names import is_delta
 from weightline.records.plans import FetchPlan, Peer
+from weightline.records.reasons import Code
 from weightline.records.reports import CopyWork, Phase, Report
 from weightline.records.starts import State
 from weightline.records.versions import Version
@@ -348,7 +349,8 @@ class Guide:
         copy = self._fetching[name][version]
         work = work_on(report := self._cache.reports.get(name), copy)
         if is_delta(version):
-            roomless = False
+            share = work if copy == version else _work_on_share(report, version)
+            roomless = bool(share and share.reason and share.reason.code is Code.NO_DISK_SPACE)
         elif work:
             roomless = work.reason is not None and work.reason.cause == "last_copy"
         else:
