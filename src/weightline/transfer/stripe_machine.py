@@ -194,6 +194,11 @@ class StripeMachine:
         """
         return 2 * self.router.timeout_s(now)
 
+    @property
+    def _origins_trouble(self) -> Reason | None:
+        """It outlasts a change of source, since machines take turns at an origin that is away."""
+        return self.reason if self.reason and self.reason.code is Code.ORIGIN_UNAVAILABLE else None
+
     def _is_mid_piece(self, now: float) -> bool:
         return self._has_part_of_piece and now < self._advanced_at + FINISH_PIECE_S
 
@@ -256,7 +261,8 @@ class StripeMachine:
         elif peer.crossing and event.keepalive and (reason := _from_the_origin(event.keepalive)):
             self._leave_relay(reason, now)
         elif keepalive := event.keepalive:
-            self.reason, self._source_is_slow = keepalive.reason, keepalive.slow
+            self.reason = keepalive.reason or (None if keepalive.advancing else self._origins_trouble)
+            self._source_is_slow = keepalive.slow
             if keepalive.advancing:
                 self._advanced_at = now
             if not self.router.heard(peer, keepalive, now):
@@ -372,7 +378,7 @@ class StripeMachine:
         if isinstance(self.reading, Peer):
             self.router.upstream = ()
             if self.reason != self._around.outranked:
-                self.reason = None
+                self.reason = self._origins_trouble
         self.reading, self.last_fault = None, problem or self.last_fault
         self._has_part_of_piece = self.winding_down = False
         self._requests.give_back_all()
