@@ -40,7 +40,27 @@ sweep deletes for lack of a record. That costs room.
 
 A copier can die between its last write and its look for the mark. The scrub therefore repeats the clearing of purged versions.
 
+## Promotion
+The sites already survive an origin that is set back: votes keep names, and lists, claims and the register are written again. So a promotion only moves
+the one `Bucket` to the mirror's address, and has each site write its claims before it saves. What is new is who learns of it in time:
+
+| Who might not know | How it learns |
+|---|---|
+| A site that saves | Every ballot on a name carries the promotion, and a majority has recorded that. A separate question would have doubled a publish's messages |
+| A site that purges while cut off | It looks for the mark in the mirror first. If it cannot reach that, it cannot harm it either |
+| A restore onto empty disks, with the old origin back | The old origin's lists name the mirror, and the mirror has the mark |
+| A save or a purge that is under way | It is tied to the address at which it began, and its next write fails. Cancelling it would have let deletions through that it had decided at the old store |
+
+Restarting the controllers at a promotion would have ended all work in progress at once, but closes the catalog just when the fleet is in trouble.
+
+A version that is acknowledged during the promotion itself, by a site that still reaches the old origin, may lie only there. It is then like one that
+was not mirrored, and adding the old origin as a mirror brings it back.
+
 ## What went wrong
+- Every site at first ran a whole recovery after a promotion. In a site that had just joined, that saved a version which an import had only begun to
+  check, and so started it although it was retired. Only a catalog that has been restored now does so, after hearing the other sites.
+- The mirror at first got no register of names, since the sites can write one again. But that needs all of them, so the simulation found that nothing
+  new could be published after a promotion while one site was away.
 - The last look for a purge was first in a `finally`, which the simulation's killed controllers showed to await while being closed.
 - The look for a few files first listed only their records. A mirror that had lost large objects and kept those still counted as whole after two minutes
   under load, so the look now asks for a byte of the object too.

@@ -24,6 +24,7 @@ from tests.support.simulation.memberships import simulate_memberships
 from tests.support.simulation.mirrors import simulate_mirrors
 from tests.support.simulation.names import simulate_names
 from tests.support.simulation.priorities import simulate_priorities
+from tests.support.simulation.promotions import simulate_promotions
 from tests.support.simulation.queues import simulate_queue
 from tests.support.simulation.quotas import simulate_quotas
 from tests.support.simulation.rebuilds import simulate_rebuilds
@@ -61,6 +62,7 @@ def main() -> None:
         ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
         ("--names", simulate_names, "simulate sites that save, retire and purge the same names"),
         ("--mirrors", simulate_mirrors, "simulate the same with a mirror, while both stores lose files"),
+        ("--promotions", simulate_promotions, "simulate the promotion of a mirror while a site is cut off"),
         ("--set-back", simulate_set_back, "simulate an origin that is restored while sites are apart"),
         ("--summaries", simulate_summaries, "simulate what sites hear of each other as leaders change"),
         ("--retention", simulate_retention, "simulate a stream of releases under a rule of retain"),

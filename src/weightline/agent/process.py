@@ -324,7 +324,7 @@ class Agent:
                 self._transfers.set_revoked(self._link.revoked, self._link.knows_revoked)
                 self._emit(events.Welcomed(message.generation, message.incarnation))
                 self._remember(message)
-                self._transfers.context.origin.follow(message.mirrors, message.first_mirror)
+                self._transfers.context.origin_reader.follow(message.mirrors, message.first_mirror)
             case messages.ClaimRefused():
                 self._emit(events.ClaimRefused(message.uid, message.reason))
             case messages.Admitted():

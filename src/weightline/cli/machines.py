@@ -45,6 +45,7 @@ def status(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
         ("Deployments", found.deployments),
         *([] if found.backup_age_s is None else [("Backup", f"{format_seconds(found.backup_age_s)} ago")]),
         *(("Console", f"{c.api}/console/") for c in found.controllers if c.name == found.leader and c.api),
+        *(("Risk", risk) for risk in found.risks),
         *(("Notice", notice) for notice in found.notices),
     ]
     return print(printable("\n".join(f"{heading:<13}{text}" for heading, text in lines)))

@@ -11,7 +11,7 @@ from weightline.records.mirrors import FIRST_NAME, MirrorView
 from weightline.records.units import format_bytes
 from weightline.records.views import Page
 
-mirror = App(name="mirror", help="Add or remove a second store for every version.")
+mirror = App(name="mirror", help="Add, remove or promote a second store for every version.")
 
 
 @mirror.command
@@ -53,6 +53,20 @@ def remove(name: str, /, *, cluster: ClusterOption = None, json: JsonOption = Fa
     """
     view = Client.from_file(cluster).remove_mirror(name)
     return print_json(view) if json else print(f"Removed mirror {name}. Its files are still in {view.url}.")
+
+
+@mirror.command
+def promote(
+    name: str, /, *, force: Flag = False, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
+    """Make a mirror the origin, once that is gone for good. This cannot be undone.
+
+    Args:
+        name: The mirror.
+        force: Even if it lacks some versions, which must then be published again.
+    """
+    view = Client.from_file(cluster).promote_mirror(name, force=force)
+    return print_json(view) if json else print(f"{view.url} is now the origin.")
 
 
 @mirror.command

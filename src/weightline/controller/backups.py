@@ -12,6 +12,8 @@ from weightline.catalog import operations
 from weightline.net.pki.authority import Authority
 from weightline.origin import backups
 from weightline.origin.backups import Backup, Label
+from weightline.origin.bucket import Bucket
+from weightline.records.mirrors import FIRST_NAME, Mirror, in_use
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 
@@ -100,6 +102,20 @@ class Backups:
             unfinished = (each for each in found if not each.is_whole and each.label.series <= self._series)
             await backups.delete(self._bucket, unfinished)
             await self._take(secret, cluster)
+        for mirror in core.origin.mirrors if core.leader() == core.config.name else ():
+            if self._newest and not mirror.is_away:
+                await self._copy(self._newest, mirror.bucket)
+
+    async def _copy(self, label: Label, mirror: Bucket) -> None:
+        there = await backups.listed(mirror, label.cluster)
+        if not any(each.label == label and each.is_whole for each in there):
+            for each in await backups.listed(self._bucket, label.cluster):
+                for key in each.keys if each.label == label else ():
+                    await mirror.put(key, await self._bucket.get(key))
+            there = await backups.listed(mirror, label.cluster)
+            whole = [each for each in there if each.is_whole]
+            unfinished = (each for each in there if not each.is_whole and each.label < label)
+            await backups.delete(mirror, (*unfinished, *outlived(whole, self._series)))
 
     def _follow_series(self, labels: Sequence[Label]) -> None:
         generation = self._catalog.generation
@@ -122,17 +138,35 @@ class Backups:
             await backups.delete(self._bucket, outlived(whole, self._series))
 
     async def readable(self) -> list[Backup]:
+        return (await self._readable())[1]
+
+    async def _readable(self) -> tuple[Bucket, list[Backup]]:
         """The newest first. They are known by their key, since an empty controller may have another id."""
-        key_id = backups.id_of(await self._secret())
-        found = [each for each in await backups.listed(self._bucket) if each.is_whole]
-        return sorted(
-            (each for each in found if each.label.key_id == key_id), key=lambda each: each.label[1:]
-        )[::-1]
+        key_id, stores, wanted = (
+            backups.id_of(await self._secret()),
+            self._core.origin,
+            self._core.config.mirror,
+        )
+        configured = {FIRST_NAME: Mirror(FIRST_NAME, wanted.url, wanted.options)} if wanted else {}
+        mirrors = in_use((configured | self._core.recovery.facts.mirrors).values())
+        failures = []
+        for bucket in (self._bucket, *(stores.open(each).bucket for each in mirrors)):
+            try:
+                found = [
+                    each
+                    for each in await backups.listed(bucket)
+                    if each.is_whole and each.label.key_id == key_id
+                ]
+                return bucket, sorted(found, key=lambda each: each.label[1:])[::-1]
+            except WeightlineError as error:
+                failures.append(error)
+        raise failures[0]
 
     async def read(self, name: str) -> AsyncIterator[bytes]:
-        for each in await self.readable():
+        bucket, found = await self._readable()
+        for each in found:
             if each.label.name == name:
-                return backups.read(self._bucket, await self._secret(), each)
+                return backups.read(bucket, await self._secret(), each)
         message = f"the origin has no backup called {shown(name)}; `weightline catalog backups` lists them"
         raise WeightlineError(Code.NOT_FOUND, message)
 

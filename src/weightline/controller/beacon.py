@@ -35,7 +35,7 @@ class Beacon:
         self._catalog, self._replica = catalog, catalog.replica
         self._bucket = bucket
         self._cluster = cluster
-        self._told: Membership | None = None
+        self._told: object = None
         self._rivals: dict[str, float] = {}
         """The keys of later generations, and when each was first read."""
         self._writing = asyncio.Lock()
@@ -67,9 +67,13 @@ class Beacon:
             async with asyncio.timeout(PATIENCE_S), self._writing:
                 own = replace(rejoin.own.membership, generation=catalog.generation)
                 is_latest = catalog.loaded and rejoin.known_generation(monotonic()) == own.generation
-                if is_latest and (own != self._told or self._rivals) and self._cluster():
+                if (
+                    is_latest
+                    and ((own, self._bucket.access) != self._told or self._rivals)
+                    and self._cluster()
+                ):
                     await self._write(own)
-                    self._told = own
+                    self._told = own, self._bucket.access
 
     async def foretell(self, grown: Membership) -> None:
         """Comes before the commit, so that no other controller has a write of which the origin is unaware."""

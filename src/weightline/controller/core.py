@@ -25,6 +25,7 @@ from weightline.controller.neighbours import keep_telling_neighbours
 from weightline.controller.origin_probe import OriginProbe
 from weightline.controller.origin_tokens import OriginTokens
 from weightline.controller.pass_holders import keep_suspending_lost_holders
+from weightline.controller.promotion import Promotion
 from weightline.controller.recovery import Recovery
 from weightline.controller.retaining import Retainer
 from weightline.controller.sessions import agents
@@ -35,6 +36,7 @@ from weightline.controller.sessions.relay import Relay
 from weightline.controller.sessions.senior_sites import SeniorSites
 from weightline.controller.sessions.shared_files import SharedFiles
 from weightline.controller.sessions.visitors import Visitors
+from weightline.controller.store_risks import StoreRisks
 from weightline.controller.submitter import RETRY_S, Submitter
 from weightline.controller.surroundings import Surroundings
 from weightline.net.channel import Channel
@@ -181,8 +183,10 @@ class Core:
 
         self.mirrors = Mirrors(self)
         self.upkeep = Upkeep(self)
+        self.promotion = Promotion(self)
+        self.store_risks = StoreRisks(self)
         self.audit.mirrored_among, self.audit.on_suspected = self.upkeep.mirrored_among, self.upkeep.suspect
-        self._sessions.mirrors = lambda: (tuple(self.mirrors.in_use), self.mirrors.first)
+        self._sessions.mirrors = lambda: (self.mirrors.for_agents, self.mirrors.first)
 
         self.now = clock.now
         self.monotonic = clock.monotonic
@@ -215,7 +219,13 @@ class Core:
             tasks.create_task(self.recovery.run())
             tasks.create_task(self.recovery.beacon.run())
             tasks.create_task(self.backups.run())
-            for work in (self.audit.run, self.mirrors.run, self.upkeep.run):
+            for work in (
+                self.audit.run,
+                self.mirrors.run,
+                self.upkeep.run,
+                self.promotion.run,
+                self.store_risks.run,
+            ):
                 tasks.create_task(work())
             tasks.create_task(keep_telling_neighbours(self))
             tasks.create_task(self.departures.see_off(lambda: self.leader() == self.config.name, self.now))
@@ -287,7 +297,7 @@ class Core:
         notices += (
             self.origin_probe.notices() + self.origin_tokens.notices() + self._expiry.notices(self.now())
         )
-        notices += self.mirrors.notices()
+        notices += self.mirrors.notices() + self.promotion.notices()
         if problem := self.tokens.problem():
             notices.append(f"on {self.config.name}, {problem}")
         if abs(skew_s := self._clock.wall() - self.now()) > 2 * TOLERANCE_S:

@@ -43,6 +43,7 @@ from weightline.records.sites import ORIGIN, Site
 from weightline.records.versions import Terms, Version
 from weightline.sites.calls import Call
 from weightline.sites.peers import nearest_trusted, shares_names
+from weightline.sites.registrar import TEND_EVERY_S
 from weightline.sites.summaries import Topic
 
 if TYPE_CHECKING:
@@ -54,6 +55,8 @@ VIEWS = Call("list_mirrors", bool, list[MirrorView])
 POLL_S = 0.5
 WATCH_EVERY_S = 5.0
 ANSWER_S = 10.0
+CHECK_S = 7.0
+"""Less than a caller waits."""
 
 log = logging.getLogger(__name__)
 
@@ -64,6 +67,8 @@ class Mirrors:
         self._catalog, self._sites, self._stores = core.catalog, core.sites, core.origin
         self._problems: dict[str, str] = {}
         """By a mirror's id: why it did not answer this controller."""
+        self._registered: dict[str, object] = {}
+        """By a mirror's id: when it last got the register of names."""
         self._refusal = ""
         """Why the mirror of the configuration is not in use."""
         self._sites.publish(MIRRORS, lambda: tuple(self._known.values()) if self.are_understood else None)
@@ -75,13 +80,21 @@ class Mirrors:
 
     @property
     def in_use(self) -> list[Mirror]:
-        return [] if is_guest(self._catalog.state.sites) else in_use(self._known.values())
+        return [each.record for each in self._stores.mirrors]
+
+    @property
+    def for_agents(self) -> tuple[Mirror, ...]:
+        """With the one that is the origin."""
+        records = () if self._core.names.is_guest else filter(None, (*self.in_use, self._stores.promoted))
+        return tuple(replace(each, seats={}) for each in records)
 
     @property
     def first(self) -> str:
         """The name of the mirror that this site tries before the origin, if any."""
         here = {me.name, me.region} if (me := self._sites.me) else set()
-        return next((each.name for each in self.in_use if here.intersection(each.first_in)), "")
+        return next(
+            (each.name for each in in_use(self._known.values()) if here.intersection(each.first_in)), ""
+        )
 
     @property
     def _known(self) -> dict[str, Mirror]:
@@ -89,7 +102,9 @@ class Mirrors:
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         if any(type(new or old) in (Mirror, Site) for old, new in transitions):
-            self._stores.follow(self.in_use, self.first)
+            self._stores.follow(
+                () if is_guest(self._catalog.state.sites) else self._known.values(), self.first
+            )
 
     def is_mirrored(self, version: Version) -> bool:
         stored = (
@@ -130,9 +145,16 @@ class Mirrors:
         if if_new and name in self._known:
             return self._known[name]
         mirror = self._record_for(name, body)
-        store = self._stores.open(mirror)
+        if all(each.id != mirror.id for each in self.in_use):
+            await self._check(self._stores.open(mirror))
+        await core.submit(RecordStores((mirror,)), key)
+        await core.recovery.secure()
+        return mirror
+
+    async def _check(self, store: MirrorStore) -> None:
+        core, mirror = self._core, store.record
         try:
-            async with asyncio.timeout(ANSWER_S):
+            async with asyncio.timeout(CHECK_S):
                 await self._check_host(store)
                 present = [self._stores, *(each for each in self._stores.mirrors if not each.is_away)]
                 await check_mirror(store, present, core.recovery.saver_ids() - {""})
@@ -141,24 +163,19 @@ class Mirrors:
         except WeightlineError as error:
             code = Code.CONFLICT if error.reason.code is Code.CONFLICT else Code.BAD_REQUEST
             raise WeightlineError(code, f"the mirror was not added: {error}", "bad_mirror") from None
-        await core.submit(RecordStores((mirror,)), key)
-        await core.recovery.secure()
-        return mirror
 
     async def remove(self, name: str, key: str | None) -> Mirror:
         await self._core.barrier()
         await self._hear_other_sites()
-        if name not in self._known:
-            raise WeightlineError(
-                Code.NOT_FOUND, f"there is no mirror {shown(name)}; `weightline mirrors` lists them"
-            )
+        if name not in self._known or self._known[name].epoch:
+            raise self.unknown(name)
         await self._core.submit(RecordStores((removed := replace(self._known[name], removed=True),)), key)
         await self._core.recovery.secure()
         return removed
 
     def _record_for(self, name: str, body: MirrorBody) -> Mirror:
         check_name("mirror", name)
-        url, sites, origin = body.url.rstrip("/"), self._catalog.state.sites, self._core.config.origin
+        url, sites, origin = body.url.rstrip("/"), self._catalog.state.sites, self._stores.bucket.access
         try:
             refuse_plain_http("url", url)
             if "://" not in url or "?" in url or urlsplit(url).password:
@@ -174,17 +191,19 @@ class Mirrors:
         places = tuple(filter(None, (body.region, regions.get(body.region or ""))))
         places = (ORIGIN,) if url == origin.url.rstrip("/") + SECOND_FOLDER else places
         mirror = Mirror(name, url, body.options, places, tuple(sorted(body.first_in)), body.replicated)
-        known = self._known.get(name)
+        if (known := self._known.get(name)) and known.epoch:
+            raise WeightlineError(Code.CONFLICT, f"{name} has been promoted, and keeps that name; use --name")
         if known and not known.removed:
             if (known.url, known.options, known.places) != (url, body.options, places):
                 message = (
                     f"mirror {name} is {known.url}, with its own options and region; remove it, or use --name"
                 )
                 raise WeightlineError(Code.CONFLICT, message)
-            return replace(mirror, tenure=known.tenure, serial=known.serial + 1, epoch=known.epoch)
+            mirror = replace(mirror, tenure=known.tenure, serial=known.serial, seats=known.seats)
+            return replace(mirror, serial=known.serial + (mirror != known))
         if len(self.in_use) >= MAX_MIRRORS:
             raise WeightlineError(Code.CONFLICT, f"a fleet has at most {MAX_MIRRORS} mirrors")
-        return replace(mirror, tenure=known.tenure + 1, epoch=known.epoch) if known else mirror
+        return replace(mirror, tenure=known.tenure + 1) if known else mirror
 
     async def _check_host(self, store: MirrorStore) -> None:
         """The origin's tokens are about to be sent there, so a public authority's word is not enough."""
@@ -209,9 +228,10 @@ class Mirrors:
 
     async def _hear_other_sites(self) -> None:
         others = nearest_trusted(self._sites) if shares_names(self._sites) else ()
-        heard = (each for site in others for each in self._sites.summary(site, MIRRORS) or ())
+        heard = [each for site in others for each in self._sites.summary(site, MIRRORS) or ()]
+        heard += filter(None, [self._stores.promoted])
         if not self._core.names.is_guest and (news := news_among(heard, self._known)):
-            await self._core.submit(RecordStores(tuple({each.id: each for each in news}.values())))
+            await self._core.submit(RecordStores(news))
 
     async def run(self) -> None:
         async def follow_others() -> None:
@@ -236,7 +256,7 @@ class Mirrors:
                 try:
                     await self.add(FIRST_NAME, MirrorBody(wanted.url, wanted.options), if_new=True)
                 except WeightlineError as error:
-                    self._refusal = str(error) if error.reason.code is not Code.CATALOG_UNAVAILABLE else ""
+                    self._refusal = str(error) * (error.reason.code is not Code.CATALOG_UNAVAILABLE)
 
     async def _watch(self, mirror: MirrorStore) -> None:
         try:
@@ -245,6 +265,8 @@ class Mirrors:
         except Exception as error:  # Nothing that a mirror answers may stop the controller.
             self._problems[mirror.id] = str(error) or "it does not answer"
         mirror.is_away = mirror.id in self._problems
+        if await self._stores.find_promotion([mirror.record]):
+            return
         if self._sites.home.leads and not (mirror.is_away or self._core.recovery.is_drill):
             try:
                 await within(self._copy_records(mirror), 3 * ANSWER_S)
@@ -264,11 +286,34 @@ class Mirrors:
             barred = {*await whole_sizes(origin, REVOKED), *await whole_sizes(origin, SUSPENDED)}
             await in_parallel(lambda key: bucket.put(key, b""), barred - there)
             await in_parallel(bucket.delete, (key for key in there - barred if key.startswith(SUSPENDED)))
+        occasion = len(self._catalog.state.sites), self._core.monotonic() // TEND_EVERY_S
+        is_due = self._registered.get(mirror.id) != occasion and not self._core.origin_probe.has_failed
+        is_in_charge = shares_names(self._sites) and not self.site_in_charge(())
+        if is_due and is_in_charge and await self._core.names.registrar.copy_to(mirror.bucket):
+            self._registered[mirror.id] = occasion
+
+    async def views(self, with_progress: bool = True) -> list[MirrorView]:
+        """Only the site in charge knows of the versions that this one has never used."""
+        origin = [self.view(each) for each in filter(None, [self._stores.promoted])]
+        if with_progress and self.in_use and (other := self.site_in_charge(())):
+            with suppress(WeightlineError):
+                told = await self._sites.ask(other, VIEWS, True)
+                if [(each.name, each.url) for each in told] == [
+                    (each.name, each.url) for each in self.in_use
+                ]:
+                    return origin + told
+        return origin + [self.view(each, with_progress) for each in self.in_use]
+
+    def unknown(self, name: str) -> WeightlineError:
+        return WeightlineError(
+            Code.NOT_FOUND, f"there is no mirror {shown(name)}; `weightline mirrors` lists them"
+        )
 
     def view(self, mirror: Mirror, with_progress: bool = True) -> MirrorView:
         state, id = self._catalog.state, mirror.id
-        records = list(state.stored.values()) if with_progress and not mirror.removed else []
-        for name, version in state.versions.items() if with_progress and not mirror.removed else ():
+        with_progress &= not (mirror.removed or mirror.epoch)
+        records = list(state.stored.values()) if with_progress else []
+        for name, version in state.versions.items() if with_progress else ():
             if name not in state.stored and not version.purged:
                 records.append(Stored(name, version.manifest.bytes, version.terms.only_in))
         lacking = [r for r in records if not (r.is_purged or id in r.whole_in) and mirror.admits(r.only_in)]
@@ -278,7 +323,7 @@ class Mirrors:
         return MirrorView(
             name=mirror.name,
             url=mirror.url,
-            state="removed" if mirror.removed else condition,
+            state="origin" if mirror.epoch else "removed" if mirror.removed else condition,
             lacking_versions=len(lacking),
             lacking_bytes=sum(each.bytes for each in lacking),
             uncleared_versions=len(uncleared),
@@ -287,10 +332,12 @@ class Mirrors:
             places=mirror.places,
             first_in=mirror.first_in,
             replicated=mirror.replicated,
+            epoch=mirror.epoch,
         )
 
     def notices(self) -> list[str]:
-        notices = [self._refusal] if self._refusal and FIRST_NAME not in self._known else []
+        is_refused = self._refusal and FIRST_NAME not in self._known and not self._core.recovery.is_drill
+        notices = [self._refusal] if is_refused else []
         for view in map(self.view, self.in_use):
             if view.problem:
                 what = "does not answer" if view.state == "away" else "is not up to date"

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from functools import reduce
 from itertools import filterfalse, islice
@@ -26,7 +26,8 @@ from weightline.origin import neighbours
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.layout import Claim
 from weightline.origin.listing import leave_witness
-from weightline.origin.store import Origin, Saved
+from weightline.origin.store import Saved
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.policy.retention import latest_save
 from weightline.policy.scheduler.machines import is_only_enrolled
@@ -74,7 +75,7 @@ class Recovery:
     """
 
     def __init__(
-        self, config: ControllerConfig, catalog: Catalog, origin: Origin, submitter: Submitter, sites: Sites
+        self, config: ControllerConfig, catalog: Catalog, origin: Stores, submitter: Submitter, sites: Sites
     ) -> None:
         self._config = config
         self._catalog = catalog
@@ -83,7 +84,6 @@ class Recovery:
         self._sites = sites
         self._lists = LastingLists(origin.bucket, sites)
         self._reminders = Reminders(sites, origin.bucket)
-        self.lists_at_origin = self._lists.read
         self._lasting = Lasting()
         self._unsaved: list[Lasting] = []
         self._saving = Chore(_SAVE_EVERY_S)
@@ -99,6 +99,7 @@ class Recovery:
 
     async def run(self) -> None:
         self._lasting = await asyncio.to_thread(lasting.recall, self._config)
+        self._origin.follow_promotion(self._lasting.mirrors.values())
         self._recalled.set()
         self._tell_others()
         # The origin may have missed the last change before a restart.
@@ -112,6 +113,17 @@ class Recovery:
             self._follow_revocations_in_drill(),
             self._reminders.run(),
             self._mend_list_at_origin(),
+        )
+
+    async def lists_at_origin(
+        self, clusters: Collection[str] | None = None, but: Collection[str] = ()
+    ) -> dict[str, Lasting]:
+        """A restore, which names its clusters, may be the first to find that a mirror has been promoted."""
+        await self._origin.find_promotion(self._lasting.mirrors.values() if clusters else ())
+        lists = await self._lists.read(clusters, but)
+        named = [mirror for each in lists.values() for mirror in each.mirrors.values()] if clusters else []
+        return (
+            await self.lists_at_origin(clusters, but) if await self._origin.find_promotion(named) else lists
         )
 
     @property

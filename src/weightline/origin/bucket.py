@@ -115,6 +115,12 @@ class Bucket:
         self._token: str | None = None
         self._authorities: bytes | None = None
 
+    def move_to(self, access: OriginAccess) -> None:
+        """For the requests that begin later. Call it on the thread that makes them."""
+        check_writable = self.check_writable
+        Bucket.__init__(self, access, self._network, self.given_token, self._trouble)
+        self.check_writable = check_writable
+
     def elsewhere(self, url: str, settings: dict[str, str]) -> "Bucket":
         """Another bucket, with this one's other settings if it is of the same provider."""
         scheme = urlsplit(url).scheme

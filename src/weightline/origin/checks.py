@@ -73,12 +73,17 @@ class Checks:
     def __init__(self, bucket: Bucket) -> None:
         self.device = ""
         self._bucket = bucket
-        self._lacked_until = -math.inf if bucket.is_own else math.inf
+        self._lacked_until = -math.inf
         self._batch: tuple[set[str], asyncio.Future[Sighting | None]] | None = None
+
+    @property
+    def _may_answer(self) -> bool:
+        """A promotion may put another kind of store behind the bucket."""
+        return self._bucket.is_own and time.monotonic() >= self._lacked_until
 
     async def look(self, hashes: set[str]) -> Sighting | None:
         """Those who ask together share a request, which is sent after the last of them has asked."""
-        if time.monotonic() < self._lacked_until:
+        if not self._may_answer:
             return None
         if self._batch is None:
             self._batch = (wanted := set[str]()), asyncio.ensure_future(self._look(wanted))
@@ -114,7 +119,7 @@ class Checks:
 
     async def _call(self, key: str, kind: type[T]) -> T | None:
         try:
-            if time.monotonic() >= self._lacked_until:
+            if self._may_answer:
                 return msgpack.decode(await self._bucket.call(key), type=kind)
         except Gone:
             self._lacked_until, self.device = time.monotonic() + ASK_AGAIN_S, ""

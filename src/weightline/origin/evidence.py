@@ -103,7 +103,7 @@ class Evidence:
         for store in whole:
             if await (examiner := self._provers[store].examiner).need_no_read(files):
                 return True
-            if examiner.were_hashed(files, store.id):
+            if examiner.were_hashed(files, store.hashed_as):
                 devices.add(examiner.checks.device if store.bucket.is_own else await store.device())
         return len(devices - {""}) > 1
 

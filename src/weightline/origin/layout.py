@@ -17,6 +17,7 @@
     fleets/ID/receipts/ each guest's list of trusted sites, as it has signed it
     fleets/ID/names/    the register of that fleet's versions, which shows that a name is free
     mirrors/ID/...      in a mirror, that cluster has added it
+    promoted/ID/EPOCH   that mirror, which is this store, has been made the origin
     device              at the own origin, no object, but the name of the disk that it serves
     hints/HASH          shortcuts for publishers; losing one costs only time
     scopes/HOLDER       at the own origin, the team of a pass's holder, or nothing if it has none
@@ -56,6 +57,7 @@ CATALOGS = f"{FORMAT}/catalogs"
 CONTROLLERS = f"{FORMAT}/controllers"
 FLEETS = f"{FORMAT}/fleets"
 MIRRORS = f"{FORMAT}/mirrors"
+PROMOTED = f"{FORMAT}/promoted"
 DEVICE = f"{FORMAT}/device"
 HINTS = f"{FORMAT}/hints"
 SCOPES = f"{FORMAT}/scopes"
@@ -309,6 +311,10 @@ def savers_in(keys: Iterable[str]) -> dict[str, set[str]]:
         if found:
             savers.setdefault(f"{name}.json", set()).add(cluster)
     return savers
+
+
+def promotion_key(mirror: str, epoch: int) -> str:
+    return f"{PROMOTED}/{mirror}/{epoch}"
 
 
 def scope_key(holder: str) -> str:

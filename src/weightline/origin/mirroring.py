@@ -76,14 +76,14 @@ async def hash_once(store: Origin, files: Sequence[FileEntry]) -> None:
 
     async def read(file: FileEntry) -> None:
         if copy := (await sound_copies(store, [file], unread)).get(file.sha256):
-            await store.bucket.put(copy.hashed_key(store.id), b"")
+            await store.bucket.put(copy.hashed_key(store.hashed_as), b"")
 
     await in_parallel(read, (file for file in files if file.sha256 in unread), _FILES_AT_ONCE)
 
 
 def is_hashed(store: Origin, copy: StoredCopy) -> bool:
     """Or it lies in somebody else's bucket, where that would count for nothing."""
-    return copy.kind is Kind.LINKED or store.id in copy.hashed_in
+    return copy.kind is Kind.LINKED or store.hashed_as in copy.hashed_in
 
 
 async def copy_in(store: Origin, claim: Claim, stores: Sequence[Origin], holders: Sequence[Source]) -> bool:

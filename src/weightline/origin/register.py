@@ -62,6 +62,11 @@ class Shelf:
         self._waiting |= wanted
         return await self._enter_with_others()
 
+    async def copy_to(self, other: "Shelf") -> bool:
+        """The copy lags, as the shelf of an origin that was set back does, and the votes make up for both."""
+        whole = self._whole(await self._read())
+        return bool(whole) and await other._enter({e for body in whole for e in _entries(body)}, are_all=True)
+
     async def _enter_waiting(self) -> bool:
         wanted, self._waiting = self._waiting, set()
         return await self._enter(wanted, are_all=False)

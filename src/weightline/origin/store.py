@@ -50,7 +50,8 @@ class Origin:
         self, access: OriginAccess, network: Network | None = None, *, token: str | None = None
     ) -> None:
         """Nodes give their network. Clients give none, and may give the token itself."""
-        self.id = ORIGIN
+        self.id = self.hashed_as = ORIGIN
+        """A promoted mirror keeps its own name in the marks of hashed copies."""
         self.bucket = Bucket(access, network, token)
         self.copies = Copies(self.bucket, may_skim=not (token and is_pass(token)))
         self.hint_secret = None if access.url.lower().startswith(("http:", "https:")) else token

@@ -11,15 +11,17 @@ from contextlib import aclosing, suppress
 from copy import copy as shallow_copy
 from typing import Any, Self
 
+from msgspec.structs import replace
+
 from weightline.common.chunks import HASH_BYTES, Buffer, hash_chunks
 from weightline.common.config import OriginAccess
 from weightline.common.waiting import within
 from weightline.net.network import Network
 from weightline.origin.errors import Gone
-from weightline.origin.layout import Claim
+from weightline.origin.layout import PROMOTED, Claim
 from weightline.origin.store import Origin
 from weightline.records.manifests import FileEntry
-from weightline.records.mirrors import Mirror
+from weightline.records.mirrors import Mirror, in_use
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Taken
 
@@ -47,7 +49,7 @@ class MirrorStore(Origin):
             ca_file=origin.ca_file,
         )
         super().__init__(access, network, token=token)
-        self.record, self.id = record, record.id
+        self.record, self.id, self.hashed_as = record, record.id, record.id
         self.is_away = False
         """As its user last saw it, who then does not wait for it."""
 
@@ -62,9 +64,12 @@ class Stores(Origin):
         self.on_lost: Callable[[str], object] = lambda _: None
         """Hears the SHA-256 of a file that the origin lacks, or that any store has wrong."""
         self._network = network
+        self.promoted: Mirror | None = None
+        """The mirror that has taken the place of the origin of the configuration."""
         self._mirrors: list[MirrorStore] = []
         self._preferred: list[Origin] = [self]
         self._leading: Origin = self
+        self._first = ""
         self._race_at = self._trial_at = self._took_s = 0.0
         self._trial: asyncio.Task[None] | None = None
         self._shunned: dict[tuple[str, str], float] = {}
@@ -79,16 +84,46 @@ class Stores(Origin):
         return [self, *self._mirrors]
 
     def follow(self, records: Iterable[Mirror], first: str = "") -> None:
-        """`first` names the mirror to try before the origin. Any thread may call it."""
+        """`first` names the mirror to try before the origin."""
+        self.follow_promotion(records := list(records))
         known = {each.id: each for each in self._mirrors}
         mirrors = []
-        for record in records:
+        for record in in_use(each for each in records if not (self.promoted and each.id == self.promoted.id)):
             mirrors.append(mirror := known.get(record.id) or self.open(record))
             mirror.record = record
-        self._mirrors = mirrors
+        self._mirrors, self._first = mirrors, first
         preferred = [*(each for each in mirrors if each.record.name == first), self, *mirrors]
         if (preferred := list(dict.fromkeys(preferred))) != self._preferred:
             self._preferred, self._leading = preferred, preferred[0]
+
+    def follow_promotion(self, records: Iterable[Mirror]) -> None:
+        """It never goes back, since a catalog may be restored from before one."""
+        known = (each for each in (self.promoted, *records) if each and each.epoch)
+        latest = max(known, key=lambda each: (each.epoch, each.id), default=None)
+        if latest and latest is not self.promoted:
+            self.promoted, self.hashed_as, store = latest, latest.id, self.open(latest)
+            self.bucket.move_to(replace(store.bucket.access, token_file=self.bucket.access.token_file))
+            self.hint_secret, self._known_until, self._holds = store.hint_secret, 0.0, {}
+            self.follow([each.record for each in self._mirrors], self._first)
+
+    async def find_promotion(self, records: Iterable[Mirror]) -> bool:
+        """Follows the mark in any of these mirrors that answers soon, and says whether there was one."""
+
+        async def look(record: Mirror) -> None:
+            store = next((each for each in self._mirrors if each.id == record.id), None) or self.open(record)
+            with suppress(Gone, WeightlineError, TimeoutError):
+                marks = (
+                    {}
+                    if store.is_away
+                    else await within(store.bucket.sizes(f"{PROMOTED}/{store.id}"), ANSWER_S)
+                )
+                epochs = (int(epoch) for key in marks if (epoch := key.rpartition("/")[2]).isdecimal())
+                self.follow_promotion(replace(record, epoch=epoch) for epoch in epochs)
+
+        before = self.promoted
+        self.follow_promotion(records := list(records))
+        await asyncio.gather(*map(look, in_use(records)))
+        return self.promoted is not before
 
     def open(self, record: Mirror) -> MirrorStore:
         mirror = MirrorStore(record, self.bucket.access, self._network, self.bucket.given_token)
@@ -97,6 +132,7 @@ class Stores(Origin):
 
     def with_mirrors(self, records: Iterable[Mirror]) -> Self:
         """The same origin and connections, for one of several callers that have mirrors of their own."""
+        self.follow_promotion(records := list(records))
         twin = shallow_copy(self)
         twin._mirrors = []
         twin.follow(records)

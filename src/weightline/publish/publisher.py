@@ -141,11 +141,13 @@ class Publisher:
             for given in (include, exclude, accept)
         )
         present = (
-            Mirror(m.name, m.url, m.options, m.places, (), m.replicated)
+            Mirror(m.name, m.url, m.options, m.places, (), m.replicated, epoch=m.epoch)
             for m in mirrors()
             if m.state != "away"
         )
-        stores = self._origin.with_mirrors(each for each in present if each.admits(terms.only_in))
+        stores = self._origin.with_mirrors(
+            each for each in present if each.epoch or each.admits(terms.only_in)
+        )
         self._mirrors.update(stores.mirrors)
         attempts_left = _ATTEMPTS
         plans: list[PublishPlan] = []

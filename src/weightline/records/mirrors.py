@@ -5,6 +5,7 @@ from typing import Annotated
 from zlib import crc32
 
 from msgspec import UNSET, Meta, msgpack
+from msgspec.structs import replace
 
 from weightline.records.base import Data
 from weightline.records.sites import ORIGIN
@@ -34,7 +35,9 @@ class Mirror(Data, tag="mirror"):
     """It counts the changes to its settings."""
     removed: bool = False
     epoch: int = 0
-    """For a promotion to raise. It outranks every other change."""
+    """Above 0 once it has been promoted, which outranks every other change. The highest is the origin."""
+    seats: dict[str, int] = {}
+    """The sites that could follow its promotion, each with the epoch for which it has written its records."""
 
     @property
     def id(self) -> str:
@@ -47,13 +50,17 @@ class Mirror(Data, tag="mirror"):
 
     def merged(self, other: "Mirror | None") -> "Mirror":
         def rank(each: Mirror) -> tuple[object, ...]:
-            return each.epoch, each.tenure, each.removed, each.serial, msgpack.encode(each, order="sorted")
+            settings = msgpack.encode(replace(each, seats={}), order="sorted")
+            return each.epoch, each.tenure, each.removed, each.serial, settings
 
-        return max(self, other or self, key=rank)
+        later = max(both := (self, other or self), key=rank)
+        return replace(
+            later, seats=dict(sorted(s for e in both if e.id == later.id for s in e.seats.items()))
+        )
 
 
 def in_use(mirrors: Iterable[Mirror]) -> list[Mirror]:
-    return sorted((each for each in mirrors if not each.removed), key=lambda each: each.name)
+    return sorted((each for each in mirrors if not (each.removed or each.epoch)), key=lambda each: each.name)
 
 
 def news_among(heard: Iterable[Mirror], known: Mapping[str, Mirror]) -> tuple[Mirror, ...]:
@@ -69,10 +76,10 @@ class Stored(Data, tag="stored"):
     whole_in: tuple[str, ...] = ()
     """The ids of the stores that have all of it. The origin's is `ORIGIN`."""
     is_hashed: bool = False
-    """Each of those has had its own bytes checked against the manifest."""
+    """Each of those has had its own bytes checked against the manifest, or one of them checks itself."""
     is_purged: bool = False
     cleared_in: tuple[str, ...] = ()
-    """The ids of the mirrors that have carried its purge out."""
+    """The ids of the stores that have carried its purge out."""
     problem: str = ""
     """Why the last try to copy or to clear it failed."""
 
@@ -90,6 +97,8 @@ class ScrubPlace(Data, tag="scrub_place"):
     name: str = "scrub"
     version: str = ""
     files_done: int = 0
+    ended_at: float = 0.0
+    """When the last round ended."""
 
 
 class MirrorBody(Body):
@@ -111,7 +120,7 @@ class MirrorView(View):
     name: str
     url: str
     state: str
-    """`ready`, `filling`, `away` or `removed`."""
+    """`ready`, `filling`, `away`, `removed`, or `origin` once it has been promoted."""
     lacking_versions: int
     lacking_bytes: int
     uncleared_versions: int
@@ -122,4 +131,6 @@ class MirrorView(View):
     """The site and the region that it lies in."""
     first_in: tuple[str, ...] = ()
     replicated: bool = False
+    epoch: int = 0
+    """How many promotions the fleet had had with its own."""
     site: ItsSite = UNSET

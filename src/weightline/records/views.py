@@ -620,3 +620,5 @@ class StatusView(ClusterView):
     deployments: int
     backup_age_s: float | None = None
     """That of the catalog's newest backup at the origin, or null if none is known."""
+    risks: tuple[str, ...] = ()
+    """What could lose a version, such as having only one store, although nothing is wrong yet."""

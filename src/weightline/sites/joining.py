@@ -71,7 +71,7 @@ class Joining:
                 f"{me.name} only dials out, so nobody could answer its invitation; invite from another site"
             )
             raise WeightlineError(Code.CONFLICT, message)
-        origin = "" if terms.guest else home.config.origin.url
+        origin = "" if terms.guest else self._bucket.access.url
         secret, expires_at = home.rng.randbytes(32), float(int(now + terms.valid_s))
         token = InvitationToken(
             secret,
@@ -157,7 +157,7 @@ class Joining:
 
     async def _check_origin(self, token: InvitationToken) -> None:
         """One bucket may have several addresses, so this looks for what the inviter has just written."""
-        url = self._home.config.origin.url
+        url = self._bucket.access.url
         if url == NO_ORIGIN:
             message = (
                 "this cluster was made with --guest, so it needs an invitation that was made with --guest"

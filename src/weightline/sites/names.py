@@ -92,7 +92,7 @@ class SharedNames:
         self._origin = origin
         self.hearsay = hearsay
         self.registrar = Registrar(sites, origin.bucket)
-        self.quorum = Quorum(sites, hearsay)
+        self.quorum = Quorum(sites, hearsay, origin)
         self.hear_all = hearsay.hear_all
         self.hear_surely = hearsay.hear_surely
         self._importing: dict[str, asyncio.Task[WeightlineError | None]] = {}

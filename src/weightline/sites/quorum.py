@@ -6,6 +6,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from weightline.common.waiting import within
+from weightline.origin.stores import Stores
 from weightline.policy.sites.quorum import (
     bench_of,
     benches_in,
@@ -18,6 +19,7 @@ from weightline.policy.state import Transition
 from weightline.records.base import Data
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import NoteBench
+from weightline.records.mirrors import Mirror
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Fact, Taken
 from weightline.records.sites import Bench, Site
@@ -46,6 +48,8 @@ class Ballot(Data):
     """Of the site's standing."""
     facts: tuple[Fact, ...] = ()
     """What it has on the name, on the latest tag of that model, and on its team."""
+    promoted: Mirror | None = None
+    """So that no site saves at an origin that a majority has given up."""
 
 
 POLL = Call("poll", Poll, Ballot)
@@ -53,7 +57,8 @@ NOTE_BENCH = Call("note_bench", Bench, tuple[Bench, ...])
 
 
 class Quorum:
-    def __init__(self, sites: Sites, hearsay: Hearsay) -> None:
+    def __init__(self, sites: Sites, hearsay: Hearsay, stores: Stores) -> None:
+        self._stores = stores
         self._sites = sites
         self._home = sites.home
         self._catalog = sites.home.catalog
@@ -105,6 +110,7 @@ class Quorum:
                 if ballot := task.result():
                     ballots[seat_of(site)] = ballot
                     silent.remove(site.name)
+        self._stores.follow_promotion(filter(None, (ballot.promoted for ballot in ballots.values())))
         return await self._hearsay.record(*(fact for ballot in ballots.values() for fact in ballot.facts))
 
     async def _ask(self, peer: str, poll: Poll, bench: Bench) -> Ballot | None:
@@ -130,7 +136,12 @@ class Quorum:
             max(tags, key=lambda tag: tag.at, default=None),
             state.teams.get(owner_of(poll.name, state.teams)),
         ]
-        return Ballot(bench_of(state.sites), benches_in(state, catalog.generation), (*filter(None, facts),))
+        return Ballot(
+            bench_of(state.sites),
+            benches_in(state, catalog.generation),
+            (*filter(None, facts),),
+            self._stores.promoted,
+        )
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         term = self._home.term, self._catalog.loaded

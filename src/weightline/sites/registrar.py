@@ -57,6 +57,13 @@ class Registrar:
         """Enters all that this site knows, and begins each missing shelf if every trusted site answers."""
         await in_parallel(self._tend, range(SHELVES), SHELVES_AT_ONCE)
 
+    async def copy_to(self, mirror: Bucket) -> bool:
+        """Without a register, a promoted mirror would take no new name until every site answers."""
+        fleet = self._sites.me.fleet if self._sites.me else ""
+        return all(
+            await in_parallel(lambda n: self._shelf(n).copy_to(Shelf(mirror, fleet, n)), range(SHELVES))
+        )
+
     async def _tend(self, number: int) -> None:
         shelf, known = self._shelf(number), await self._known_on(number)
         if not await shelf.enter(known):

@@ -26,6 +26,7 @@ from weightline.origin.listing import exists
 from weightline.origin.store import Origin
 from weightline.origin.stores import Stores
 from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.mirrors import Mirror
 from weightline.records.names import version_of
 from weightline.records.parts import part_manifests
 from weightline.transfer.cores import CoreBudget
@@ -117,6 +118,9 @@ class OriginReader:
         if not self._closed.done():
             self._loop.call_soon_threadsafe(self._closing.set)
             await asyncio.wrap_future(self._closed)
+
+    def follow(self, mirrors: Sequence[Mirror], first: str) -> None:
+        self._loop.call_soon_threadsafe(self.origin.follow, mirrors, first)
 
     def submit(self, read: Coroutine[Any, Any, T]) -> Future[T]:
         return asyncio.run_coroutine_threadsafe(read, self._loop)

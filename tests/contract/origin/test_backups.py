@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from tests.support.origin.stand_in import origin_in_loop
 from weightline.catalog import operations
 from weightline.controller.backups import KEPT, KEPT_OF_EARLIER, Backups
 from weightline.net.pki.authority import Authority
@@ -25,9 +26,11 @@ class Site:
         )
         self.core = SimpleNamespace(
             catalog=self.catalog,
-            origin=SimpleNamespace(bucket=self.bucket),
-            config=SimpleNamespace(name="c0", backup_every_s=HOUR_S, authority=tmp_path / "authority"),
-            recovery=SimpleNamespace(is_drill=False),
+            origin=SimpleNamespace(bucket=self.bucket, mirrors=[]),
+            config=SimpleNamespace(
+                name="c0", mirror=None, backup_every_s=HOUR_S, authority=tmp_path / "authority"
+            ),
+            recovery=SimpleNamespace(is_drill=False, facts=SimpleNamespace(mirrors={})),
             names=SimpleNamespace(is_guest=False),
             now=lambda: self.now,
             monotonic=lambda: self.now,
@@ -63,6 +66,13 @@ async def test_one_is_taken_each_hour_and_the_last_day_is_kept(site):
     assert names == [f"5-{360 - 10 * hour}" for hour in range(KEPT)]
     assert await site.read(names[0]) == b"a secret of revision 360"
     assert (site.backups.age_s, site.backups.notices()) == (0, [])
+
+
+async def test_a_mirror_gets_each_and_keeps_as_many(site, tmp_path):
+    async with origin_in_loop(tmp_path / "mirror") as mirror:
+        site.core.origin.mirrors = [SimpleNamespace(bucket=(bucket := mirror.writer().bucket), is_away=False)]
+        await site.pass_hours(KEPT + 2)
+        assert await backups.listed(bucket) == await backups.listed(site.bucket)
 
 
 async def test_the_origins_readers_can_neither_read_nor_alter_one(site, tmp_path):

@@ -23,7 +23,7 @@ from weightline.origin import layout
 from weightline.records.mirrors import MirrorBody
 from weightline.records.views import FileView
 
-REGION = "eu"
+URL, REGION = "s3://mirror", "eu"
 MENDED_WITHIN_S = 400.0
 
 
@@ -49,13 +49,21 @@ class WithMirror(SharedNames):
             mirror.bucket.hedged = lambda request, *_: request()
             return mirror
 
+        bucket, old = core.origin.bucket, self.fleet.store
+        bucket._connect = lambda *_: self.mirror if bucket.access.url == URL else old
         opened, core.origin.open = core.origin.open, open_mirror
-        for work in (core.mirrors.run, core.upkeep.run, core.audit.run, core.origin_probe.run):
+        for work in (
+            core.mirrors.run,
+            core.upkeep.run,
+            core.audit.run,
+            core.origin_probe.run,
+            core.promotion.run,
+        ):
             controller.process.spawn(work()).add_done_callback(asyncio.Task.result)
 
     async def run(self) -> None:
         simulate_surroundings(self.rng)
-        scrub.SCRUB_AFTER_S, self.now = 0.0, asyncio.get_running_loop().time
+        scrub.SCRUB_AFTER_S, scrub.REST_S, self.now = 0.0, 20.0, asyncio.get_running_loop().time
         await self._begin_alone(await self.fleet.add("a", REGIONS["a"]))
         for name in ("b", "c", GUEST):
             await self._join(name)
@@ -75,7 +83,7 @@ class WithMirror(SharedNames):
         assert not self.fleet.sites[GUEST].state.mirrors, "a guest learns of the mirror"
 
     async def _add_mirror(self, site: SimulatedSite) -> None:
-        body = MirrorBody("s3://mirror", region=REGION)
+        body = MirrorBody(URL, {"checks_itself": "false"}, region=REGION)
         await site.insist(lambda core: calls.add_mirror(site.api_of(core), "mirror", body, None))
 
     async def _disturb_mirror(self) -> None:

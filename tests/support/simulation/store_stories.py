@@ -12,7 +12,7 @@ from tests.support.simulation.clusters import simulate_surroundings
 from tests.support.simulation.fleet_stories import _view
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.mirrors import REGION, WithMirror
-from tests.support.simulation.purge_stories import _save
+from tests.support.simulation.purge_stories import _purge, _save
 from tests.support.simulation.storage import MemoryStore
 from tests.support.simulation.world import play
 from weightline.common.chunks import digest_of, hash_chunks
@@ -119,3 +119,16 @@ async def a_copy_that_somebody_else_has_marked_is_replaced(world: WithMirror, a:
     world.mirror.objects[layout.copy_at(key).mark_key] = b""
     await asyncio.sleep(60)
     assert len(_copies(world.mirror)) == 2
+
+
+@story
+async def a_purge_reaches_a_late_mirror_after_the_origin_was_emptied(
+    world: WithMirror, a: SimulatedSite
+) -> None:
+    await _save_in_both(world, a)
+    world.mirror.is_away = True
+    await _purge(a, "m:1")
+    world.store.objects.clear()
+    world.mirror.is_away = False
+    await asyncio.sleep(60)
+    assert not _copies(world.mirror)

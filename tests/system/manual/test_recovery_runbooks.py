@@ -53,6 +53,13 @@ def test_restoring_and_then_reopening_without_a_controller_and_replacing_one(hos
     hosts.follow("replace-a-controller.md")
 
 
+def test_promoting_a_mirror(hosts):
+    hosts.nodes.stop("origin")
+    shutil.rmtree(hosts.folder("origin") / "data/objects")
+    hosts._systemctl("origin", ["start", "weightline-origin"])
+    hosts.follow("promote-a-mirror.md")
+
+
 def test_a_drill_and_then_a_takeover(hosts):
     hosts.install_package("spare")
     hosts.follow("drill.md")

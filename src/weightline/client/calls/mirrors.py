@@ -6,6 +6,8 @@ from weightline.client.calls.base import Caller, names_in, segment
 from weightline.records.mirrors import FIRST_NAME, MirrorBody, MirrorView
 from weightline.records.views import Page
 
+_CHECKS_S = 30.0
+
 
 class MirrorCalls(Caller):
     """Mirrors."""
@@ -31,3 +33,8 @@ class MirrorCalls(Caller):
     def remove_mirror(self, name: str) -> MirrorView:
         """Stops using a mirror, and deletes nothing in it."""
         return self._change("DELETE", f"/v1/mirrors/{segment(name)}", MirrorView)
+
+    def promote_mirror(self, name: str, *, force: bool = False) -> MirrorView:
+        """Makes a mirror the origin, which must be gone. With `force`, even if it lacks some versions."""
+        path = f"/v1/mirrors/{segment(name)}/promote" + ("?force=true" if force else "")
+        return self.call("POST", path, MirrorView, timeout_s=_CHECKS_S, hedge_s=_CHECKS_S)

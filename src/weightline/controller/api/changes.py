@@ -52,6 +52,7 @@ ACTIONS: dict[str, tuple[str, type | UnionType | None]] = {
     "add_controller": ("add-controller", None),
     "add_mirror": ("add-mirror", commands.RecordStores),
     "remove_mirror": ("remove-mirror", commands.RecordStores),
+    "promote_mirror": ("promote-mirror", None),
     "set_team": ("team", commands.SetTeam),
     "make_token": ("token", commands.MakeToken),
     "revoke_token": ("revoke", commands.RevokeToken),

@@ -137,7 +137,8 @@ async def get_status(api: Api, viewer: Viewer = WHOLE_FLEET) -> views.StatusView
     cluster = await get_cluster(api, viewer)
     await api.live_indexed.wait()
     await api.core.await_fleet()
-    return await sum_up(api, cluster, viewer)
+    risks = () if viewer.team else tuple(api.core.store_risks.found())
+    return replace(await sum_up(api, cluster, viewer), risks=risks)
 
 
 async def sum_up(api: Api, cluster: views.ClusterView, viewer: Viewer = WHOLE_FLEET) -> views.StatusView:

@@ -1,16 +1,14 @@
 """Calls about the stores beside the origin."""
 
-from contextlib import suppress
 from typing import Annotated
 
 from msgspec import Meta
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.routes import Lane, Routes
+from weightline.controller.api.versions import ForceQuery
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
-from weightline.controller.mirrors import VIEWS
 from weightline.records.mirrors import MirrorBody, MirrorView
-from weightline.records.reasons import WeightlineError
 from weightline.records.views import Body, Page
 
 routes = Routes()
@@ -24,15 +22,7 @@ class MirrorsQuery(Body):
 async def list_mirrors(api: Api, query: MirrorsQuery, viewer: Viewer = WHOLE_FLEET) -> Page[MirrorView]:
     """List the mirrors, each with its state and with what it still lacks of the fleet's versions."""
     await api.catch_up()
-    mirrors, with_progress = api.core.mirrors, query.progress and not viewer.team
-    if with_progress and mirrors.in_use and (other := mirrors.site_in_charge(())):
-        with suppress(WeightlineError):
-            views = await api.core.sites.ask(other, VIEWS, True)
-            if [(each.name, each.url) for each in views] == [
-                (each.name, each.url) for each in mirrors.in_use
-            ]:
-                return Page(views)
-    return Page([mirrors.view(each, with_progress) for each in mirrors.in_use])
+    return Page(await api.core.mirrors.views(query.progress and not viewer.team))
 
 
 @routes("PUT /v1/mirrors/{name}", "admin", Lane.LONG)
@@ -45,3 +35,9 @@ async def add_mirror(api: Api, name: str, body: MirrorBody, key: str | None) -> 
 async def remove_mirror(api: Api, name: str, key: str | None) -> MirrorView:
     """Stop using a mirror. Nothing in it is deleted, and later purges do not reach it."""
     return api.core.mirrors.view(await api.core.mirrors.remove(name, key))
+
+
+@routes("POST /v1/mirrors/{name}/promote", "admin", Lane.LONG)
+async def promote_mirror(api: Api, name: str, query: ForceQuery) -> MirrorView:
+    """Make a mirror the origin, which must be gone. With `force`, even if the mirror lacks some versions."""
+    return api.core.mirrors.view(await api.core.promotion.promote(name, query.force))

@@ -170,7 +170,8 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         await save_again(api, saved, key)
     else:
         try:
-            await save_new(api, version, files, body, terms, key)
+            with api.core.promotion.one_origin():
+                await save_new(api, version, files, body, terms, key)
         except WeightlineError as error:
             # A file is missing. Once it has been uploaded, a late copy of this call must not be saved.
             if key and error.reason.code is Code.CONFLICT:
@@ -236,10 +237,12 @@ async def verify_copies(api: Api, body: views.VerifyBody) -> Page[views.Verified
             return views.Verified(machine, (), (), error.reason)
         return views.Verified(machine, answer.checked, answer.damaged, answer.refusal)
 
-    results, origin = await asyncio.gather(
-        asyncio.gather(*map(verify, sorted(machines))), _verify_origin(api, body)
+    results, origin, of_mirrors = await asyncio.gather(
+        asyncio.gather(*map(verify, sorted(machines))),
+        _verify_origin(api, body),
+        api.core.upkeep.verify(body.version) if body.version else asyncio.sleep(0, ""),
     )
-    return Page([*results, *origin.items], notice=origin.notice)
+    return Page([*results, *origin.items], notice=of_mirrors or origin.notice)
 
 
 async def _verify_origin(api: Api, body: views.VerifyBody) -> Page[views.Verified]:

@@ -22,6 +22,8 @@ if TYPE_CHECKING:
 PAUSE_S, SAMPLES = 10.0, 3
 SCRUB_AFTER_S = 3600.0
 """Files that were uploaded more recently have only just been hashed."""
+REST_S = 86_400.0
+"""Between rounds, or a small fleet would spend the whole budget on the same few files."""
 FILE_PAUSE_S = 0.25
 NOTE_PLACE_S = 60.0
 
@@ -50,7 +52,7 @@ class Scrub:
 
     def _should_be_whole(self, name: str) -> bool:
         version = self._catalog.state.versions.get(name)
-        return not (self._upkeep.is_purged(name) or (version and version.origin_broken))
+        return not (self._upkeep.is_purged(name) or (version and (version.origin_broken or version.barred)))
 
     async def _lacks_a_file(self, name: str) -> bool:
         core, claim = self._core, await self._upkeep.claim_of(name)
@@ -74,17 +76,21 @@ class Scrub:
         """Reads every file in every store in turn, since rot shows in no other way."""
         await asyncio.sleep(PAUSE_S)
         core, place = self._core, self._catalog.state.scrub_places.get(ScrubPlace().name, ScrubPlace())
+        if abs(core.now() - place.ended_at) < REST_S:
+            return
+        has_read = bool(place.version)
         names, note_at = sorted(self._upkeep.names()), core.monotonic() + NOTE_PLACE_S
         for name in names[bisect_left(names, place.version) :]:
             async for count in self._read(name, place.files_done if name == place.version else 0):
+                has_read |= count > 0
                 if not core.sites.home.leads:
                     return
                 if core.monotonic() > note_at:
                     await core.submit(RecordStores((place := ScrubPlace(version=name, files_done=count),)))
                     note_at = core.monotonic() + NOTE_PLACE_S
                 await asyncio.sleep(FILE_PAUSE_S)
-        if place.version:
-            await core.submit(RecordStores((ScrubPlace(),)))
+        if has_read or place.version:
+            await core.submit(RecordStores((ScrubPlace(ended_at=core.now()),)))
 
     async def _read(self, name: str, done: int) -> AsyncIterator[int]:
         """Yields how many of its files are done. One version's trouble does not hold up the others."""

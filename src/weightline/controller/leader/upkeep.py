@@ -62,7 +62,7 @@ class Look(Data):
     is_fresh: bool = False
     """Otherwise its record will do."""
     suspects: tuple[str, ...] = ()
-    """SHA-256s whose bytes it should read."""
+    """SHA-256s whose bytes it should read in the mirrors."""
 
 
 LOOK = Call("look_at_stores", Look, Stored)
@@ -119,6 +119,20 @@ class Upkeep:
             with suppress(WeightlineError, TimeoutError):
                 await within(self.look(name), CALLER_WAITS_S)
 
+    async def verify(self, name: str) -> str:
+        """Reads the version in the mirrors, and says what is wrong there."""
+        if not self._stores.mirrors or self.is_purged(name):
+            return ""
+        try:
+            stored = await self.look(name, [file.sha256 for file in files_of(await self.claim_of(name))])
+        except WeightlineError as error:
+            return f"The mirrors were not checked: {error}"
+        wanting = stored.wanting(self._mirrors.in_use)
+        names = [each.record.name for each in self._stores.mirrors if each.id in wanting or each.is_away]
+        return f"Mirror {', '.join(names)} is away, or lacks some of {name} and is being filled." * bool(
+            names
+        )
+
     async def after_purge(self, names: Collection[str]) -> tuple[str, ...]:
         """Clears the mirrors that answer, and names the others."""
         mirrors, give_up_at = self._mirrors.in_use, self._core.monotonic() + 6 * CALLER_WAITS_S
@@ -142,7 +156,10 @@ class Upkeep:
         return found
 
     async def look(self, name: str, suspects: Collection[str] = (), is_fresh: bool = True) -> Stored:
-        """Records which stores have all of the version. What is known of one that is away stays."""
+        """Records which stores have all of the version. What is known of one that is away stays.
+
+        `suspects` are read in the mirrors. At the origin the audit reads them, and marks what is damaged.
+        """
         known = self._catalog.state.stored.get(name) or Stored(name)
         claim = await self.claim_of(name)
         only_in = claim.terms.only_in
@@ -162,7 +179,7 @@ class Upkeep:
                 # Held first, so that no other version's purge takes a file that has been seen.
                 if store is not self._stores and not await store.hold_again(claim):
                     return False
-                copies = await sound_copies(store, files, suspects)
+                copies = await sound_copies(store, files, () if store is self._stores else suspects)
                 if len(copies) < len(files):
                     return False
                 if store is not self._stores:
@@ -176,6 +193,10 @@ class Upkeep:
 
         stores = self.stores_for(claim)
         whole = tuple(s.id for s, has in zip(stores, await in_parallel(is_whole, stores), strict=True) if has)
+        # An eviction needs no more than a look at such a store, so nothing is read back.
+        is_hashed |= (
+            len(whole) == len(stores) and not problems and any(s.bucket.checks_itself for s in stores)
+        )
         problem = "" if len(whole) == len(stores) else known.problem or next(iter(problems), "")
         return await self._record(
             Stored(name, claim.manifest.bytes, only_in, whole, is_hashed, problem=problem)
@@ -337,7 +358,8 @@ class Upkeep:
         """The origin's mark shows that no other cluster needs the files. It alone would not be enough."""
         claim, known = await self.claim_of(name), self._catalog.state.stored.get(name)
         cleared, problem = set(known.cleared_in if known else ()), ""
-        is_decided = self.is_purged(name) and (cleared or await self._stores.is_purged(name))
+        if is_decided := self.is_purged(name) and (cleared or await self._stores.is_purged(name)):
+            cleared.add(ORIGIN)  # It may lose its mark before a mirror is back.
         for mirror in (
             each for each in self._stores.mirrors if is_decided and (again or each.id not in cleared)
         ):

@@ -62,17 +62,21 @@ async def list_any_keys(access: OriginAccess, folder: str) -> list["ObjectMeta"]
         places.add(place)
 
 
+async def keeps_versions(access: OriginAccess) -> bool:
+    return (await _get(access, {"versioning": ""})).findtext("{*}Status") == "Enabled"
+
+
 async def check_google_versioning(access: OriginAccess) -> None:
     """Google numbers the generations of every object, but keeps the old ones only with versioning on."""
     try:
-        status = (await _get(access, {"versioning": ""})).findtext("{*}Status")
+        is_on = await keeps_versions(access)
     except WeightlineError as error:
         raise WeightlineError(
             error.reason.code,
             f"--in-place must know that the bucket keeps old versions, but {error}; "
             "allow storage.buckets.get, or publish without --in-place",
         ) from None
-    if status != "Enabled":
+    if not is_on:
         raise bad_file(
             access.url,
             "keeps no old versions, so an overwrite would lose the files: turn on its versioning, "

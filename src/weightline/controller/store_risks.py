@@ -1,0 +1,66 @@
+"""What could lose a version, although nothing is wrong yet."""
+
+import asyncio
+from contextlib import suppress
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from weightline.origin.bucket import Gone
+from weightline.origin.store import Origin
+from weightline.publish.sources.bucket_requests import keeps_versions
+from weightline.records.reasons import WeightlineError
+
+if TYPE_CHECKING:
+    from weightline.controller.core import Core
+
+POLL_S, LOOK_EVERY_S = 5.0, 3600.0
+ANSWER_S = 10.0
+MOST_NAMED = 3
+
+
+class StoreRisks:
+    def __init__(self, core: "Core") -> None:
+        self._core = core
+        self._unversioned: list[str] = []
+        self._share_a_disk = False
+
+    def found(self) -> list[str]:
+        core, stores = self._core, self._core.origin
+        if core.names.is_guest:
+            return []
+        risks = [
+            f"{url} has no versioning, so whatever is deleted there is gone" for url in self._unversioned
+        ]
+        if stores.bucket.checks_itself:
+            return risks
+        living = (each for each in core.catalog.state.versions.values() if not each.purged)
+        if alone := sorted(each.name for each in living if not core.mirrors.is_mirrored(each)):
+            more = f" and {len(alone) - MOST_NAMED} more" * (len(alone) > MOST_NAMED)
+            cure = "`weightline mirrors` says why" if stores.mirrors else "see `weightline mirror add`"
+            risks.append(
+                f"one store, which does not check itself, has {', '.join(alone[:MOST_NAMED])}{more}; {cure}"
+            )
+        return risks + ["the origin and its mirror lie on one device"] * self._share_a_disk
+
+    async def run(self) -> None:
+        core, looked = self._core, None
+        while True:
+            await asyncio.sleep(POLL_S)
+            stores = core.origin.every
+            occasion = [each.bucket.access.url for each in stores], core.monotonic() // LOOK_EVERY_S
+            if occasion != looked and core.catalog.state.versions and not core.names.is_guest:
+                looked = occasion
+                devices, lacks = zip(*await asyncio.gather(*map(_look_at, stores)), strict=True)
+                self._unversioned = [url for url, is_so in zip(occasion[0], lacks, strict=True) if is_so]
+                self._share_a_disk = len(stores) > 1 and all(devices) and len({*devices}) == 1
+
+
+async def _look_at(store: Origin) -> tuple[str, bool]:
+    """Its device, and whether it is known to lack versioning. Azure's cannot be read with these rights."""
+    scheme, _, place = store.bucket.access.url.partition("://")
+    with suppress(Gone, WeightlineError, TimeoutError):
+        async with asyncio.timeout(ANSWER_S):
+            bucket = replace(store.bucket.access, url=f"{scheme}://{place.partition('/')[0]}")
+            return await store.device(), scheme in ("s3", "gs") and not await keeps_versions(bucket)
+    return "", False

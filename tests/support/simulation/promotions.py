@@ -1,0 +1,166 @@
+"""The origin goes, and its mirror is promoted, beside publishes, purges, restores and sites that are cut off.
+
+The old origin may come back. The checks of names, retirements and purges are those of the other runs.
+"""
+
+import asyncio
+import tempfile
+from collections import Counter
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from tests.support.simulation.clockwork import PROCESS
+from tests.support.simulation.clusters import simulate_surroundings
+from tests.support.simulation.fleets import SimulatedSite
+from tests.support.simulation.mirrors import URL, WithMirror
+from tests.support.simulation.names import CALLERS, GUEST, REGIONS, ROUND_S
+from tests.support.simulation.world import play
+from weightline.common.config import OriginAccess
+from weightline.controller.api import mirrors as calls
+from weightline.controller.api import versions
+from weightline.controller.api.versions import ForceQuery
+from weightline.origin import layout
+from weightline.origin.register import SHELVES
+from weightline.records.reasons import WeightlineError
+from weightline.records.views import FileView
+
+
+class Promoting(WithMirror):
+    async def run(self) -> None:
+        simulate_surroundings(self.rng)
+        self.now, rng, fleet = asyncio.get_running_loop().time, self.rng, self.fleet
+        self.old, self.mirror.delay_s = self.store, lambda: 0.002
+        await self._begin_alone(await fleet.add("a", REGIONS["a"]))
+        for name in ("b", "c", GUEST):
+            await self._join(name)
+        await self._add_mirror(fleet.sites[rng.choice("abc")])
+        await self._until(
+            lambda: (
+                len(fleet.sites["a"].state.mirrors["mirror"].seats if fleet.sites["a"].state.mirrors else ())
+                < 3
+            )
+        )
+        backups = {name: await site.back_up() for name, site in fleet.sites.items()}
+        await self._play_round(self._disturb_mirror())
+        await self._until(
+            lambda: (
+                len({k.split("/")[4] for k in self.mirror.objects if "/names/" in k}) < SHELVES
+                and "no register"
+            )
+        )
+        apart, promoter, _ = (fleet.sites[name] for name in rng.sample("abc", 3))
+        await self._play_round(self._promote(promoter, apart))
+        await self._save_apart(promoter, apart)
+        await self._settle()
+        await self._play_round(self._disturb(backups))
+        await self._settle()
+        await self._restore_beside_the_old_origin(
+            rng.choice(sorted(backups.keys() & self._trusted())), backups
+        )
+        await self._settle()
+
+    def _booted(self, controller: Any) -> None:
+        super()._booted(controller)
+        if controller.process.site == "late":  # It is made after the promotion, so for the new origin.
+            controller.core.origin.bucket.move_to(OriginAccess(url=URL))
+
+    async def _play_round(self, trouble) -> None:
+        self.round += 1
+        self.names = [f"m{index}:{self.round}" for index in range(5)] + self.rng.sample(
+            sorted(self.stories), 2
+        )
+        self.until = self.now() + ROUND_S
+        await asyncio.gather(trouble, *(self._keep_calling() for _ in range(CALLERS)))
+
+    async def _promote(self, promoter: SimulatedSite, apart: SimulatedSite) -> None:
+        """The site that is apart reaches neither the others nor the mirror, but still the origin."""
+        await asyncio.sleep(self.rng.uniform(0, ROUND_S / 2))
+        is_cut_off = self.mirror.is_cut_off
+        self.fleet.cut(apart.name, origin=False)
+        self.mirror.is_cut_off = lambda: is_cut_off() or _site() == apart.name
+        self.old.is_cut_off = lambda: _site() != apart.name
+        self.reconnect = partial(setattr, self.mirror, "is_cut_off", is_cut_off)
+        with suppress(WeightlineError):
+            await apart.call(lambda api: calls.promote_mirror(api, "mirror", ForceQuery(True)))
+            raise AssertionError("a site that is cut off promotes a mirror")
+        await promoter.insist(
+            lambda core: calls.promote_mirror(promoter.api_of(core), "mirror", ForceQuery(True))
+        )
+        # As an operator would, by publishing again what had not been mirrored.
+        self.mirror.objects |= {key: data for key, data in self.old.objects.items() if layout.copy_at(key)}
+        self.store, self.before = self.mirror, set(filter(layout.copy_at, self.mirror.objects))
+
+    async def _save_apart(self, promoter: SimulatedSite, apart: SimulatedSite) -> None:
+        """It gets its links back, and saves before a summary or the mirror's mark has told it anything."""
+        unheld = layout.StoredCopy("f" * 64, layout.Kind.INLINE, "0" * 28, 1, 1 << 20, "f" * 64)
+        self.mirror.objects[unheld.key] = b"x"  # An old upload, whose version only the absent site knows.
+        await promoter.insist(lambda _: self.save(promoter, "swept:1", b"swept"))
+        self.stories["swept:1"].may_be.update(["retired", "purged", "forced"])
+        for call in (versions.retire_version, versions.purge_version):
+            with suppress(WeightlineError):
+                await promoter.call(lambda api, call=call: call(api, "swept:1", ForceQuery(True), None))
+        is_kept = self.before | {unheld.key} <= self.mirror.objects.keys()
+        assert is_kept, "a file is deleted before every site has written its records"
+        hear, cores = {}, [each.core for each in apart.controllers]
+        for core in cores:
+            hear[core], core.mirrors._hear_other_sites = (
+                core.mirrors._hear_other_sites,
+                partial(asyncio.sleep, 0),
+            )
+        self.fleet.heal()
+        await self._until(lambda: not self.fleet.is_linked(apart.name, self._trusted()) and "no link")
+        self.store = self.old
+        with suppress(WeightlineError):
+            await self.save(apart, "stale:1", b"only at the old origin")
+            raise AssertionError("a site saves at the old origin after a promotion")
+        self.store = self.mirror
+        for core in cores:
+            core.mirrors._hear_other_sites = hear[core]
+        self.reconnect()
+        self.old.is_cut_off = self.mirror.is_cut_off
+        await self._until(lambda: promoter.leader.core.promotion.notices() and "a promotion does not end")
+        for name in self._living():
+            assert layout.version_key(name) in self.mirror.objects, f"the new origin lacks a claim: {name}"
+
+    async def _restore_beside_the_old_origin(self, name: str, backups: dict[str, bytes]) -> None:
+        """Neither its disks, its backup, its settings nor any other site tell it of the promotion."""
+        site = self.fleet.sites[name]
+        await site.insist(lambda core: self._retire_anew(site))
+        self.fleet.cut(name, origin=False)
+        self.restored.add(name)
+        site.lose_disks(site.controllers)
+        await asyncio.sleep(1)
+        await site.restore(backups[name])
+        await self._until(lambda: not site.is_whole and "a recovery does not end")
+        known = site.state.versions.get(self.last)
+        assert known and known.retired, "a restore from the old origin undoes what came after the promotion"
+        self.fleet.heal()
+
+    async def _retire_anew(self, site: SimulatedSite) -> None:
+        self.last = "last:1"
+        await self.save(site, self.last, b"last")
+        await self.retire(site, self.last, forcing=1)
+
+    def _upload(self, path: str, content: bytes) -> FileView:
+        """The publisher writes to whichever store a site may take for the origin."""
+        file = super()._upload(path, content)
+        if self.store is self.mirror or self.round == 2:
+            for key, data in list(self.store.objects.items()):
+                if (copy := layout.copy_at(key)) and copy.sha256 == file.sha256 and b"only at" not in data:
+                    self.old.objects[key] = self.mirror.objects[key] = data
+        return file
+
+    def _check_catalogs(self) -> None:
+        """With one store left, there is nothing to say of a mirror."""
+        (super() if self.round < 2 else super(WithMirror, self))._check_catalogs()
+
+
+def _site() -> str:
+    return PROCESS.get().site
+
+
+def simulate_promotions(seed: int) -> Counter[str]:
+    with tempfile.TemporaryDirectory(prefix="weightline-promotions-") as folder:
+        return play(Promoting(seed, Path(folder)), f"--promotions --first {seed} --seeds 1")
