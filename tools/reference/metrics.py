@@ -36,6 +36,7 @@ controllers. A gauge is that controller's own view. Usage is named for at most {
 def blocks() -> Iterator[str]:
     # Only names and meanings are wanted, so the collectors are given a cluster with nothing in it.
     empty = MagicMock()
+    empty.store.reserve.ready_bytes = None
     yield from (_INTRODUCTION, _FLEET)
     yield _table([ClusterGauges(empty, [], []), QuotaGauges(empty), SiteMetrics(empty)])
     yield _CONTROLLERS
