@@ -41,6 +41,8 @@ Real agents played the standard burst with empty disks, on a busy host. Each cel
 That is 30 to 43% less, so the aim of a half was **missed**. With cores to spare the wait is no shorter, and may be slightly longer: the write-back hears of a chunk up to one run later,
 and a disk that is exactly as fast as the link never makes that up. The full fleet was not run for this entry.
 
+A fast relay is no slower. `bench.transfer.relay --gib 2 --cores 2` gave 2.02, 2.38 and 2.17 GB/s before, and 2.43, 2.30 and 2.18 after, in turn.
+
 | Not built | Why |
 |---|---|
 | Longer runs | A wait ends after 0.25 s anyway, and the disk would lag further |

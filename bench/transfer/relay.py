@@ -278,7 +278,7 @@ class AgentRun(Run):
                 connection.recv_into(
                     nowhere, size + TAG_BYTES * self.encrypt, socket.MSG_WAITALL | socket.MSG_TRUNC
                 )
-                unanswered -= kind == Kind.PIECE
+                unanswered -= kind != Kind.MESSAGE
 
         self.begin()
         if not self.model.leaf:
