@@ -3,6 +3,7 @@
 import asyncio
 import tempfile
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 
@@ -16,9 +17,10 @@ from tests.support.simulation.purge_stories import _purge, _save
 from tests.support.simulation.storage import MemoryStore
 from tests.support.simulation.world import play
 from weightline.common.chunks import digest_of, hash_chunks
-from weightline.controller.api import versions
+from weightline.controller.api import mirrors, versions
 from weightline.controller.leader import scrub
 from weightline.origin import layout
+from weightline.records.reasons import WeightlineError
 from weightline.records.views import FileView, VersionBody
 
 Story = Callable[[WithMirror, SimulatedSite], Awaitable[None]]
@@ -132,3 +134,38 @@ async def a_purge_reaches_a_late_mirror_after_the_origin_was_emptied(
     world.mirror.is_away = False
     await asyncio.sleep(60)
     assert not _copies(world.mirror)
+
+
+async def _promote(site: SimulatedSite) -> None:
+    await site.call(lambda api: mirrors.promote_mirror(api, "mirror", versions.ForceQuery()))
+
+
+@story
+async def a_restore_beside_the_old_origin_waits_for_the_new_one(world: WithMirror, a: SimulatedSite) -> None:
+    await _save_in_both(world, a)
+    backup, old = await a.back_up(), world.store
+    old.is_away = True
+    await _promote(a)
+    world.store = world.mirror
+    await asyncio.sleep(10)
+    await _save(world, a, "new:1")
+    world.store, old.is_away, world.mirror.is_away = old, False, True
+    a.lose_disks(a.controllers)
+    await asyncio.sleep(1)
+    await a.restore(backup)
+    await asyncio.sleep(30)
+    body = VersionBody((world._upload("w", b"other"),), warm=0)
+    with suppress(WeightlineError):
+        await a.call(lambda api: versions.save_version(api, "new:1", body, None))
+        raise AssertionError("a name takes other bytes")
+
+
+@story
+async def an_emptied_mirror_is_promoted_only_by_force(world: WithMirror, a: SimulatedSite) -> None:
+    await _save_in_both(world, a)
+    world.store.is_away = True
+    world.mirror.objects.clear()
+    await asyncio.sleep(120)
+    with suppress(WeightlineError):
+        await _promote(a)
+        raise AssertionError("an empty mirror is promoted")
