@@ -55,3 +55,7 @@ A model that wrote none of these changes read each against its promise.
 | The simulation of losses | Every holder counts for custody, and it has head starts, crashes and pinned victims | It is stricter. Its new check of the reserve excuses the copies that the manual spares, and takes the agent's word for marked ones |
 | `test_rebuilding`, `test_costs` | Caps leave room for the reserve, and waits follow the table of evidence | They hold. The rebuilds still need an eviction |
 | `test_in_memory` | A base goes only with its release, so a release without one comes from a purge or from 0.8.0 | They hold. The deleted xfail can still happen after damage to a base, or on a disk that 0.8.0 left |
+| `test_regression`, on refusals | Its allowance over the rival rose from 0.3% to 0.4% of the starts | It is looser, and was raised because its one seed failed. Seeds 1 to 4 show no regression: 171 refusals in all, against 170 in 0.8.0 and the rival's 177 |
+| `test_custody`, on the order of victims | A start may take a long idle last copy before a marked one | It is the test of 0.8.0 again, which needed a read ahead for that. The evidence is the same. No unit test has a disk whose reserve holds any version |
+| The judge of retention | A tag whose publish was repeated in another site displaces none | It holds, since the rule is that of 0.8.0 and the check of what must stay is unchanged. It takes the catalog's word for which tags those are |
+| The simulation of memberships | The agent has 4 s to return, before a start has its 2.5 s | It is looser than one limit for both, but each is bounded, and no promise names a time for that return |
