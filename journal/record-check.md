@@ -99,3 +99,13 @@ used teams or sites afterwards. With `--upgrade-from`, 0.6.0 makes the cluster a
 node is upgraded between each two rounds of faults, so teams, deltas, groups and hooks begin beside old agents.
 `test_earlier_clusters.py` now has each earlier release's cluster found a fleet, whose new site runs an old version for a team.
 Neither found a bug of the upgrade.
+
+## An independent record for 0.9.0
+
+A model that wrote none of the code ran five records of 150 to 180 s, each with a mirror and a restore, while stores were
+stopped, cut off, emptied of files and rotted. Two had one site and three had three. The last two followed the last change of
+the source. Together they had 33,821 calls, 2,854 starts and 145 faults of nodes. No last copy went and no disk passed its cap.
+
+The checker reported something in each, and none was rerun. One report was the product's fault: a read that waited for a
+cut-off site just after a restore showed a dead server as well, which is a [known issue](../docs/known-issues.md). The others
+were what a restore gives up, servers that could not have served, and a refusal that was replayed under its key.
