@@ -52,9 +52,29 @@ The hypervisor withheld 4 to 12 cores during the last row's `sites-burst`.
 The reserve alone made two workloads slower, which we had not expected. Fetches began within 0.1 s, but then shared the origin and the site's link with the reads of their own victims.
 With the evidence, half of `deep-disks`' fetches begin within 0.04 s, and a link is idle for 0.35 s in all.
 
+## The standard burst afterwards
+
+`373eb0b3` has the reserve, the evidence and fewer wake-ups. It took turns with 0.8.0, and is **slower**: 1.45, 1.39 and 1.41 floors against 1.28, 1.20 and 1.21. These are the median runs.
+
+| | 0.8.0 | `373eb0b3` |
+|---|---|---|
+| Fetch began: half, 90%, last | 0.8, 1.3, 1.5 | 0.4, 1.1, 2.5 |
+| Fetched | 23.3, 23.4, 23.5 | 28.5, 29.7, 30.2 |
+| Ready | 25.3, 26.0, 26.1 | 29.2, 30.1, 30.4 |
+| The first 90%, mean: waiting for room | 0.9 | 0.6 |
+| Receiving and passing on, at the link's rate | 21.5 | 21.5 |
+| Waiting in mid-fetch | 0.9 | **5.7** |
+| The disk's last writes, and the pin | 0.6 | 0.2 |
+| The server's own start | 1.3 | 0.5 |
+| Cores of the agents; of the origin | 20.3; 0.0 | 12.2; 0.7 |
+| Copies' worth that agents read back from their disks | 2.4 | 9.2 |
+
+The agents use 40% fewer cores, and every phase but the fetch is shorter. Machines now mostly wait, all together, so there is still hardly a tail.
+
 ## What stands in the way
 
 - **`sole-victims` with one store** is worse than in 0.8.0. The version is nine times the reserve, so the origin must hash 16 victims and send one copy. The lab's origin does both at four links' rate,
   which makes a bound of 17 / 4 = 4.25 floors. Release 0.8.0 had read half of the victims beforehand, and kept that evidence, which could lose a version.
   The measured 9.4 is twice the bound. Links were idle for 57 s, and two fetches began only after 35 s.
-- **The standard burst** is bound by the host: the agents' processor time, and the launch of 300 servers on 32 cores.
+- **The standard burst** now waits 4 to 6 s in mid-fetch, and the cause has not been traced. The origin uses 0.7 of a core where it used none, so it answers many more checks. Our guess is that a relay
+  whose head start has run out holds up every machine beneath it, while its victims are checked. The simulator gives 1.03 on 22 machines, so it lacks this cost.
