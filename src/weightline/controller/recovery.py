@@ -271,7 +271,7 @@ class Recovery:
         catalog = self._catalog
         try:
             await catalog.barrier()
-            generation = catalog.generation
+            generation, promoted = catalog.generation, self._origin.promoted
             self._origin.damaged_claims.clear()
             facts, beyond, inherited = self.facts, list[Saved](), set[str]()
             if self._is_guest:
@@ -297,12 +297,25 @@ class Recovery:
             if catalog.recovering:
                 await self._repeat(_commands_to_flag(facts, catalog.state))
             self.remember(facts)
+            if catalog.recovering and not (self._is_guest or self.is_drill):
+                await self._rule_out_promotion()
+                if self._origin.promoted is not promoted:
+                    return await self.recover(of_all)
             await operations.end_recovery(catalog, generation)
         except WeightlineError as error:
             self._problem = str(error)
             raise
         self._problem = ""
         return [each.claim.manifest.version for each in foreign if not (of_all or each.purged)]
+
+    async def _rule_out_promotion(self) -> None:
+        """Only a mirror can say that it has not become the origin, with names that the old one lacks."""
+        if silent := await self._origin.look_for_marks(self._catalog.state.mirrors.values()):
+            message = (
+                f"mirror {', '.join(silent)} does not answer, and may have been promoted since the backup; "
+                "bring it back, or run `weightline mirror remove` if it never was"
+            )
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
 
     def _judge_of_claims(self, facts: Lasting, inherited: set[str]) -> Callable[[Saved], bool]:
         """Says which versions to save again. A drill cannot ask other sites, so it saves theirs too."""

@@ -108,22 +108,25 @@ class Stores(Origin):
 
     async def find_promotion(self, records: Iterable[Mirror]) -> bool:
         """Follows the mark in any of these mirrors that answers soon, and says whether there was one."""
+        before = self.promoted
+        await self.look_for_marks(records)
+        return self.promoted is not before
 
-        async def look(record: Mirror) -> None:
+    async def look_for_marks(self, records: Iterable[Mirror]) -> list[str]:
+        """Follows any that it finds, and names the mirrors that are silent, and so may have one."""
+
+        async def look(record: Mirror) -> str:
             store = next((each for each in self._mirrors if each.id == record.id), None) or self.open(record)
             with suppress(Gone, WeightlineError, TimeoutError):
-                marks = (
-                    {}
-                    if store.is_away
-                    else await within(store.bucket.sizes(f"{PROMOTED}/{store.id}"), ANSWER_S)
-                )
-                epochs = (int(epoch) for key in marks if (epoch := key.rpartition("/")[2]).isdecimal())
-                self.follow_promotion(replace(record, epoch=epoch) for epoch in epochs)
+                if not store.is_away:
+                    marks = await within(store.bucket.sizes(f"{PROMOTED}/{store.id}"), ANSWER_S)
+                    epochs = (int(epoch) for key in marks if (epoch := key.rpartition("/")[2]).isdecimal())
+                    self.follow_promotion(replace(record, epoch=epoch) for epoch in epochs)
+                    return ""
+            return record.name
 
-        before = self.promoted
         self.follow_promotion(records := list(records))
-        await asyncio.gather(*map(look, in_use(records)))
-        return self.promoted is not before
+        return [*filter(None, await asyncio.gather(*map(look, in_use(records))))]
 
     def open(self, record: Mirror) -> MirrorStore:
         mirror = MirrorStore(record, self.bucket.access, self._network, self.bucket.given_token)
