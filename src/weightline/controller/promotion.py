@@ -19,7 +19,9 @@ from weightline.common.config import OriginAccess
 from weightline.common.waiting import within
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
-from weightline.origin.listing import exists, leave_witness
+from weightline.origin.listing import exists, leave_witness, whole_sizes
+from weightline.origin.mirroring import files_of, sound_copies
+from weightline.origin.stores import MirrorStore
 from weightline.origin.tasks import in_parallel
 from weightline.policy.sites.quorum import bench_of, is_majority, seat_of
 from weightline.records.commands import RecordStores
@@ -66,8 +68,8 @@ class Promotion:
                 if behind != {self._seat}
                 else "this cluster"
             )
-            what = "its files stay, so purge again" if deleting else "nothing can be saved"
-            raise _unfinished(f"the promoted mirror lacks the records of {whose}; {what} once it has them")
+            what = "its files stay, so purge again once" if deleting else "nothing can be saved until"
+            raise _unfinished(f"the promoted mirror lacks the records of {whose}; {what} it has them")
         token = _BEGUN_AT.set(self._stores.bucket.access)
         try:
             yield
@@ -93,7 +95,7 @@ class Promotion:
             store = next((each for each in self._stores.mirrors if each.record.name == name), None)
             if store is None:
                 raise core.mirrors.unknown(name)
-            await self._check(store.record, force)
+            await self._check(store, force)
             mirror = replace(store.record, epoch=1 + (mirror.epoch if mirror else 0))
             try:
                 await store.bucket.put(layout.promotion_key(mirror.id, mirror.epoch), b"")
@@ -105,7 +107,9 @@ class Promotion:
         await core.recovery.try_to_secure()  # The mark is what lasts.
         return mirror
 
-    async def _check(self, mirror: Mirror, force: bool) -> None:
+    async def _check(self, store: MirrorStore, force: bool) -> None:
+        mirror = store.record
+
         def refuse(problem: str) -> WeightlineError:
             return WeightlineError(
                 Code.CONFLICT, f"{mirror.name} was not promoted: {problem}", "not_promoted"
@@ -121,15 +125,30 @@ class Promotion:
             raise refuse(f"not every node of {', '.join(old)} is known to run 0.9.0 or later")
         if problem := await self._tell_majority(mirror):
             raise refuse(problem)
-        versions = self._catalog.state.versions.values()
-        barred = sum(not (each.purged or mirror.admits(each.terms.only_in)) for each in versions)
-        lacking = sum(
-            each.lacking_versions for each in await self._core.mirrors.views() if each.name == mirror.name
-        )
-        if lacking + barred and not force:
-            raise refuse(
-                f"it lacks {lacking + barred} versions, which would have to be published again; add --force"
-            )
+        if not force and (lacking := await self._count_lacking(store)):
+            raise refuse(f"it lacks {lacking} versions, which would have to be published again; add --force")
+
+    async def _count_lacking(self, store: MirrorStore) -> int:
+        """The records may be as old as the origin's last answer, so the mirror is looked at too.
+
+        One listing shows every claim. Files are looked for only as long as a caller waits.
+        """
+        core, state, mirror = self._core, self._catalog.state, store.record
+        taken = (name for name, each in state.taken.items() if not each.tentative)
+        names = {name for name in (*state.versions, *taken) if not core.upkeep.is_purged(name)}
+        claimed = await whole_sizes(store.bucket, layout.VERSIONS)
+        lacking = {name for name in names if layout.version_key(name) not in claimed}
+
+        async def look(name: str) -> None:
+            files = files_of(claim) if (claim := await store.claim_of(name)) else None
+            if files is None or len(await sound_copies(store, files)) < len(files):
+                lacking.add(name)
+
+        with suppress(TimeoutError):
+            await within(in_parallel(look, sorted(names - lacking)), ANSWER_S)
+        barred = sum(not (v.purged or mirror.admits(v.terms.only_in)) for v in state.versions.values())
+        unfilled = sum(v.lacking_versions for v in await core.mirrors.views() if v.name == mirror.name)
+        return max(sum(not core.upkeep.is_purged(name) for name in lacking), barred + unfilled)
 
     async def _origin_answers(self) -> bool:
         with suppress(WeightlineError, TimeoutError):

@@ -7,6 +7,7 @@ from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 
+import pytest
 from msgspec import msgpack
 
 from tests.support.simulation.clusters import simulate_surroundings
@@ -158,6 +159,24 @@ async def a_restore_beside_the_old_origin_waits_for_the_new_one(world: WithMirro
     with suppress(WeightlineError):
         await a.call(lambda api: versions.save_version(api, "new:1", body, None))
         raise AssertionError("a name takes other bytes")
+    world.store, world.mirror.is_away = world.mirror, False
+    await asyncio.sleep(30)
+    assert a.is_whole and "new:1" in a.state.versions
+
+
+@story
+async def a_restore_ends_once_a_silent_mirror_is_removed(world: WithMirror, a: SimulatedSite) -> None:
+    await _save_in_both(world, a)
+    backup, world.mirror.is_away = await a.back_up(), True
+    await _save(world, a, "before:1")
+    a.lose_disks(a.controllers)
+    await asyncio.sleep(1)
+    await a.restore(backup)
+    await asyncio.sleep(30)
+    assert "before:1" in a.state.versions and "mirror remove" in str(a.leader.core.recovery.notices())
+    await a.call(lambda api: api.core.mirrors.remove("mirror", None))
+    await asyncio.sleep(15)
+    await world.save(a, "after:1", b"after")
 
 
 @story
@@ -169,3 +188,37 @@ async def an_emptied_mirror_is_promoted_only_by_force(world: WithMirror, a: Simu
     with suppress(WeightlineError):
         await _promote(a)
         raise AssertionError("an empty mirror is promoted")
+
+
+@story
+async def a_mirror_with_claims_but_no_files_needs_force(world: WithMirror, a: SimulatedSite) -> None:
+    await _save_in_both(world, a)
+    world.store.is_away = True
+    for key in _copies(world.mirror):
+        del world.mirror.objects[key]
+    with pytest.raises(WeightlineError, match="lacks 1 versions"):
+        await _promote(a)
+
+
+@story
+async def a_version_that_only_another_site_may_hold_counts(world: WithMirror, a: SimulatedSite) -> None:
+    b = await world.fleet.add("b", "elsewhere", machines=0, invited_by="a")
+    await _save_in_both(world, a)
+    await _save(world, b, "purged:1")
+    await _purge(b, "purged:1")
+    body = VersionBody((world._upload("w", b"kept"),), warm=0, only_in=("b",))
+    await b.insist(lambda core: versions.save_version(b.api_of(core), "kept:1", body, None))
+    await asyncio.sleep(30)
+    world.store.is_away = True
+    with pytest.raises(WeightlineError, match="lacks 1 versions"):
+        await _promote(a)
+
+
+@story
+async def a_save_just_after_a_promotion_is_told_to_wait(world: WithMirror, a: SimulatedSite) -> None:
+    await _save_in_both(world, a)
+    world.store.is_away, promotion = True, a.leader.core.promotion
+    promotion._take_seats = lambda: asyncio.sleep(0)
+    await _promote(a)
+    with pytest.raises(WeightlineError, match="nothing can be saved until it has"), promotion.one_origin():
+        pass
