@@ -30,8 +30,8 @@ Promotion.one_origin = lambda self, deleting=False: one_origin(self)
     "a restore from the old origin undoes": """
 from weightline.origin.stores import Stores
 async def never(self, records):
-    return False
-Stores.find_promotion = never
+    return []
+Stores.look_for_marks = never
 """,
 }
 
