@@ -826,6 +826,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [record_that_cannot_be_loaded_stops_every_leader](bugs/record_that_cannot_be_loaded_stops_every_leader.md) | A record on which the load failed stopped every scheduler |
 | [referee_lets_any_damaged_server_be_stopped](bugs/referee_lets_any_damaged_server_be_stopped.md) | The simulation's referee let an agent stop any server on wrong bytes |
 | [refusal_hides_a_rolls_claim](bugs/refusal_hides_a_rolls_claim.md) | A refusal said that no GPU was free, while a roll kept one |
+| [refused_purge_takes_effect](bugs/refused_purge_takes_effect.md) | Open: a purge that was refused took effect |
 | [refusal_names_an_allowed_param](bugs/refusal_names_an_allowed_param.md) | A refusal named an allowed param too |
 | [refused_adapter_stops_the_server](bugs/refused_adapter_stops_the_server.md) | An adapter that vLLM refused got the healthy server stopped |
 | [refused_forget_lands_late](bugs/refused_forget_lands_late.md) | A refused `forget` forgot the machine a moment later |

@@ -34,7 +34,7 @@ the whole suite needs about 19,000 s of processor time. That is ten minutes on 3
 
 It also lost about a minute at the end of each of three phases, and one file took 405 s. So the simulations now run side by side, and
 the seeds inherit each core that comes free. The clusters have 24 workers, the quick contract tests come last, and three long files are
-shared out test by test. Those changes have yet to be timed.
+shared out test by test. With those changes the tests took 828 s on a loaded host, and 700 s on a nearly idle one. Lint and the set-up add under a minute.
 
 A run beside eight other busy process groups got under a third of the host, although they all had a lower priority, and one simulation hit
 its limit of 300 s. The cause was `sched_autogroup`. CI needs a host of its own.

@@ -78,3 +78,5 @@ The agents use 40% fewer cores, and every phase but the fetch is shorter. Machin
   The measured 9.4 is twice the bound. Links were idle for 57 s, and two fetches began only after 35 s.
 - **The standard burst** now waits 4 to 6 s in mid-fetch, and the cause has not been traced. The origin uses 0.7 of a core where it used none, so it answers many more checks. Our guess is that a relay
   whose head start has run out holds up every machine beneath it, while its victims are checked. The simulator gives 1.03 on 22 machines, so it lacks this cost.
+  Another guess is that all machines are still filling their reserves, since they begin after 5 s and the burst after 11 s. Three runs that were to tell these apart, with no head start, no reserve
+  and a longer quiet spell, gave no figure: the hypervisor withheld too many cores, and they ran out of time.

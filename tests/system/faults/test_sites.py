@@ -23,13 +23,12 @@ RUNNING = {"id": "s", "state": "running"}
 
 def test_no_promise_about_versions_breaks_under_faults_on_whole_sites():
     folder = Path(tempfile.mkdtemp(prefix="weightline-test-"))
-    try:
-        command = [sys.executable, "-m", "tests.support.faults.sites", "run", "--seed=1", f"--dir={folder}"]
-        result = subprocess.run(command, capture_output=True, text=True)
-        assert result.returncode == 0, result.stdout + result.stderr
-        _, counts = judge(read_record(folder / "record"))
-    finally:
-        remove_tree(folder)
+    command = [sys.executable, "-m", "tests.support.faults.sites", "run", "--seed=1", f"--dir={folder}"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    # After a violation the record stays, since the seed does not fix the timing.
+    assert result.returncode == 0, result.stdout + result.stderr
+    _, counts = judge(read_record(folder / "record"))
+    remove_tree(folder)
     assert all(counts[f"{what} answered"] for what in ("publish", "read", "scale", "anywhere", "survivor")), (
         counts
     )
