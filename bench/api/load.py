@@ -71,7 +71,7 @@ def steady_starts(cluster: LocalCluster, seconds: float, begin=lambda: None) -> 
 
 def failover(cluster: LocalCluster, _: argparse.Namespace) -> None:
     for fault, undo in UNDO.items():
-        for whom in ("leader", "standby"):
+        for whom in ("leader", "follower"):
             leader = settle(cluster)
             target = leader if whom == "leader" else f"c{(int(leader[1:]) + 1) % 3}"
             result = steady_starts(cluster, 5, lambda f=fault, t=target: cluster.fault(f, t))

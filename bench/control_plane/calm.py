@@ -33,7 +33,7 @@ def balance(fleet: Fleet) -> Figures:
 
 
 def idle(fleet: Fleet) -> Figures:
-    # Agents make their standby connections in the first seconds.
+    # Agents make their spare connections in the first seconds.
     time.sleep(4)
     with watch_usage(fleet) as usage:
         time.sleep(5)

@@ -83,9 +83,9 @@ def watch_metrics(fleet: Fleet) -> Iterator[Figures]:
 
 @contextmanager
 def profile(fleet: Fleet, stem: Path) -> Iterator[None]:
-    """Leaves the stacks of the leader and of one standby, folded, as py-spy saw them."""
+    """Leaves the stacks of the leader and of one follower, folded, as py-spy saw them."""
     leader, controllers = fleet.client.cluster().leader, fleet.controllers()
-    chosen = {"leader": controllers.pop(leader), "standby": controllers.popitem()[1]}
+    chosen = {"leader": controllers.pop(leader), "follower": controllers.popitem()[1]}
     record = [
         Path(sys.executable).with_name("py-spy"),
         "record",

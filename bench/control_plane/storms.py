@@ -44,7 +44,7 @@ def failover(action: str, undo: str) -> Callable[[Fleet], Figures]:
         missing = len(answers.ids) - len(fleet.client.lookup(answers.ids))
         fleet.cluster.fault(undo, leader)
         back_s = fleet.wait_until(lambda status: all(each.state == "voting" for each in status.controllers))
-        # Until agents have standby connections again.
+        # Until agents have spare connections again.
         time.sleep(4)
         return answers.summary() | silence | {"missing": missing, "back_s": round(back_s, 1)}
 

@@ -58,7 +58,7 @@ node:
 gate:
   # A Secret with the key gate.token.
   secret: weightline-gate
-  # A gate outlasts its controller, so one stands by.
+  # A gate outlasts its controller, so a second one waits.
   replicas: 2
   # While the catalog is away, a gate is lifted after this long.
   liftAfterSeconds: 30

@@ -142,7 +142,7 @@ def _followed_by(lost: Lasting, heir: Lasting) -> Lasting:
 
 
 def _for_drill(own: Lasting, lost: Lasting, others: Iterable[Lasting]) -> Lasting:
-    """Each drill begins under a new id, with nothing left of an earlier one but the standby's own keys."""
+    """Each drill begins under a new id, with nothing left of an earlier one but this cluster's own keys."""
     if taken := _names(own.keys) & _names(lost.keys):
         raise _refusal(
             f"{min(taken)} has enrolled here, but is a machine of the backup's cluster, which a drill must "

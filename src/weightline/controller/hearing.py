@@ -13,7 +13,7 @@ NOTICE_AFTER_S = 5.0
 class Hearing:
     """Agents leave any controller that the leader does not hear.
 
-    So the leader hears every machine that is well if it hears a quorum, and a standby does if it hears all
+    So the leader hears every machine that is well if it hears a quorum, and a follower does if it hears all
     whom the leader hears. Any other controller calls no machine silent.
     """
 

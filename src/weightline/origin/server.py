@@ -120,7 +120,7 @@ class StandIn:
         except FileNotFoundError:
             return False
         if (credential := credential_in(token, known)) is not None:
-            # A standby has the read token in place of the write token, and might seal a pass with it.
+            # A spare cluster has the read token in place of the write token, and might seal a pass with it.
             return not (is_of_a_pass(credential) or self._disk.has(revocation_key(credential)))
         return any(compare_digest(token.encode(errors="replace"), each.encode()) for each in known)
 

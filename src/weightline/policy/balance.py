@@ -10,7 +10,7 @@ SLACK_AGENTS = 2
 
 def surplus_of(controller: str, agents: Mapping[str, int], leader: str, machines: int) -> tuple[int, str]:
     """How many agents it should hand on, and to whom. `agents` has every controller that can take some."""
-    # With one standby left, that one would have the whole fleet, and the next fault would move all of it.
+    # With one follower left, that one would have the whole fleet, and the next fault would move all of it.
     spared = leader if machines >= LARGE_FLEET and len(agents) > 2 else None
     takers = {name: count for name, count in agents.items() if name != spared}
     emptiest = min(takers, key=takers.__getitem__)

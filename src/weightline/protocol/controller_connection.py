@@ -1,4 +1,4 @@
-"""An agent's connection to the controllers: one active, and one standing by with its handshake done."""
+"""An agent's connection to the controllers: one active, and one spare with its handshake done."""
 
 import asyncio
 import logging
@@ -45,7 +45,7 @@ The wait grows with each connection that brings none, in case every controller i
 """
 CONNECT_TIMEOUT_S = 5.0
 NEXT_DIAL_S = 0.5
-STANDBY_DELAY_S = (0.5, 5.0)
+SPARE_DELAY_S = (0.5, 5.0)
 NAME_WAIT_S = 6.0
 """How long a new process waits for the last one under its name to be seen gone."""
 MAX_BACKOFF_S = 1.0
@@ -98,7 +98,7 @@ class ControllerConnection:
         self._process_id = f"{rng.getrandbits(96):024x}"
         self._generation = self._incarnation = 0
         self._active: _Connection | None = None
-        self._standby: _Connection | None = None
+        self._spare: _Connection | None = None
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._left: dict[str, int] = {}
         """The controllers that were left since the last Welcome, and in which order. They are tried last."""
@@ -153,7 +153,7 @@ class ControllerConnection:
         beating = asyncio.create_task(self._beat())
         try:
             while True:
-                self._active = await self._take_standby()
+                self._active = await self._take_spare()
                 await self._converse(self._active)
                 self._left[self._active.address] = 1 + max(self._left.values(), default=0)
                 self._active, self.welcomed = None, False
@@ -161,29 +161,29 @@ class ControllerConnection:
         finally:
             for task in (beating, *self._dials.values()):
                 task.cancel()
-            for connection in (self._active, self._standby):
+            for connection in (self._active, self._spare):
                 if connection:
                     connection.channel.close()
 
     async def _stand_by(self, active: str) -> None:
         while True:
-            if self._standby:
-                await _closing(self._standby.channel)
+            if self._spare:
+                await _closing(self._spare.channel)
             # The delay keeps a fleet that has just moved from making all its handshakes at once.
-            await asyncio.sleep(self._rng.uniform(*STANDBY_DELAY_S))
+            await asyncio.sleep(self._rng.uniform(*SPARE_DELAY_S))
             others = [address for address in self._controllers if address != active]
-            if others and not self._has_standby() and not self._crowded:
+            if others and not self._has_spare() and not self._crowded:
                 await asyncio.wait([self._start_dialling(self._rng.choice(others))])
 
-    async def _take_standby(self) -> _Connection:
+    async def _take_spare(self) -> _Connection:
         """Dials if need be. A controller that hangs delays the next by NEXT_DIAL_S, not by a timeout."""
         rounds = self._turned_away = 0
         while True:
             addresses = list(dict.fromkeys((*self._controllers, *(self._configured if rounds else ()))))
             addresses.sort(key=lambda address: (self._left.get(address, 0), self._rng.random()))
             for address in (*addresses, None):
-                if self._standby and self._has_standby():
-                    taken, self._standby = self._standby, None
+                if self._spare and self._has_spare():
+                    taken, self._spare = self._spare, None
                     return taken
                 if address:
                     self._start_dialling(address)
@@ -191,13 +191,13 @@ class ControllerConnection:
                     timeout_s = NEXT_DIAL_S if len(self._dials) < 2 else None
                     turned_away = self._turned_away
                     await asyncio.wait(self._dials.values(), timeout=timeout_s, return_when="FIRST_COMPLETED")
-                    if self._turned_away > turned_away and not self._has_standby():
+                    if self._turned_away > turned_away and not self._has_spare():
                         await asyncio.sleep(self._rng.uniform(0, min(self._turned_away, MAX_TURNED_AWAY_S)))
             rounds += 1
             await asyncio.sleep(self._backoff(rounds))
 
-    def _has_standby(self) -> bool:
-        return self._standby is not None and not self._standby.channel.closed
+    def _has_spare(self) -> bool:
+        return self._spare is not None and not self._spare.channel.closed
 
     def _start_dialling(self, address: str) -> "asyncio.Task[None]":
         if address not in self._dials:
@@ -208,7 +208,7 @@ class ControllerConnection:
         """Connects to one controller.
 
         It is never cancelled, since the controller has already paid for the handshake. A connection that
-        comes second becomes the standby.
+        comes second becomes the spare.
         """
         try:
             channel = await self._network.dial(
@@ -223,7 +223,7 @@ class ControllerConnection:
             self._mute += 1
             if self._mute >= MUTE_CONNECTIONS:
                 REFUSED.set()
-            superfluous = self._has_standby() and address != self._invited_to
+            superfluous = self._has_spare() and address != self._invited_to
             if (
                 superfluous
                 or channel.peer.name in self.barred
@@ -231,7 +231,7 @@ class ControllerConnection:
             ):
                 channel.close()
             else:
-                replaced, self._standby = self._standby, _Connection(address, channel)
+                replaced, self._spare = self._spare, _Connection(address, channel)
                 if replaced:
                     replaced.channel.close()
                 if address == self._invited_to:
@@ -271,7 +271,7 @@ class ControllerConnection:
                     self._reported = None
                     self.send(*filter(None, [self._held]))
                 if message.move_to:
-                    # Afresh, since a standby connection from before that controller's fault may be dead.
+                    # Afresh, since a spare connection from before that controller's fault may be dead.
                     self._start_dialling(message.move_to)
             case Rejection():
                 self._rejection = message.reason
@@ -307,7 +307,7 @@ class ControllerConnection:
 
     def _bar(self, names: tuple[str, ...]) -> None:
         self.barred.update(names)
-        for connection in (self._standby, self._active):
+        for connection in (self._spare, self._active):
             if connection and connection.channel.peer.name in self.barred:
                 connection.channel.close()
 

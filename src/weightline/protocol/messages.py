@@ -22,7 +22,7 @@ HEARTBEAT_S = 0.5
 class Hello(Data, tag="hello"):
     """Makes this connection the agent's active one; sent again when `spec` changes.
 
-    The machine's name comes from the certificate. A connection that has sent no Hello is a standby.
+    The machine's name comes from the certificate. A connection that has sent no Hello is a spare.
     """
 
     process_id: str
@@ -39,7 +39,7 @@ class Heartbeat(Data, tag="beat"):
     move_to: str | None = None
     """In an echo: the address of a controller with fewer agents. The agent goes once it has reached it."""
     crowded: bool = False
-    """In an echo: many agents are arriving, so a standby connection should wait."""
+    """In an echo: many agents are arriving, so a spare connection should wait."""
     stale: bool = False
     """In an echo: no leader has committed lately, so marks that should be withdrawn may not have been."""
     hush: bool = False

@@ -1,6 +1,6 @@
 """Questions to the leader of a site, from any controller of any site.
 
-A standby's question passes through its own leader. Whoever asks sends it again when the way changes, so a
+A follower's question passes through its own leader. Whoever asks sends it again when the way changes, so a
 handler may get one question twice, also after its asker has given up.
 """
 

@@ -185,7 +185,7 @@ class Sites:
                 in_step = frozenset(name for name, link in links.items() if link.roll == self.links.roll)
                 self._reach = Reach({name: link.round_trip_s for name, link in links.items()}, in_step)
                 self._reach_s = home.awake_s()
-                home.tell_standbys(self._reach)
+                home.tell_followers(self._reach)
 
     def _records_changed(self, changed: list[Transition]) -> None:
         home, state = self.home, self.home.catalog.state

@@ -56,7 +56,7 @@ class Home:
         guest = self.config.origin.url == NO_ORIGIN
         return Site(name, region, True, guest, authority, self.addresses, fleet=self.catalog.cluster)
 
-    def tell_standbys(self, message: AboutSites) -> None:
+    def tell_followers(self, message: AboutSites) -> None:
         for member in self.catalog.members:
             if member.name != self.config.name:
                 self.send(member.name, message)

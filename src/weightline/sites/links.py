@@ -27,9 +27,9 @@ from weightline.sites.messages import (
     Carried,
     Carry,
     Dismissed,
+    Follower,
     Hello,
     Members,
-    Standby,
 )
 from weightline.sites.tunnels import Tunnel, Tunnels
 
@@ -146,7 +146,7 @@ class Links:
             channel.on_message = lambda _: None
             site = self._home.known.get(channel.peer.name)
             if isinstance(message, Hello) and not self._home.leads:
-                channel.send(Standby())
+                channel.send(Follower())
                 channel.close()
             elif isinstance(message, Hello) and site and channel.peer == visitor(site.name, site.authority):
                 self._meet(channel, message, site, False)
@@ -205,7 +205,7 @@ class Links:
                     channel = await self._home.network.dial(
                         address, context, DECODER, Role.CONTROLLER, DIAL_TIMEOUT_S
                     )
-                    if not isinstance(await self._greet(site, channel), Standby):
+                    if not isinstance(await self._greet(site, channel), Follower):
                         break
         finally:
             del self._dialling[site.name, address]

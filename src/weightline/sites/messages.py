@@ -1,4 +1,4 @@
-"""What passes between the leaders of two sites, and between a leader and its standbys about other sites."""
+"""What passes between the leaders of two sites, and between a leader and its followers about other sites."""
 
 from msgspec import msgpack
 
@@ -22,7 +22,7 @@ class Dismissed(Data, tag="dismissed"):
     site: Site
 
 
-class Standby(Data, tag="standby"):
+class Follower(Data, tag="standby"):
     """The answer of a controller that does not lead."""
 
 
@@ -100,14 +100,14 @@ class Carried(Data, tag="carried"):
 
 
 class Reach(Data, tag="site-reach"):
-    """From a leader to its standbys: the round trip to each site that it hears."""
+    """From a leader to its followers: the round trip to each site that it hears."""
 
     round_trips_s: dict[str, float]
     in_step: frozenset[str] = frozenset()
 
 
 class Following(Data, tag="site-following"):
-    """From a standby that has learnt who leads, and has ignored that one's summaries until now."""
+    """From a follower that has learnt who leads, and has ignored that one's summaries until now."""
 
 
 BetweenSites = (
@@ -118,7 +118,7 @@ BetweenSites = (
     | Carried
     | Hello
     | Dismissed
-    | Standby
+    | Follower
     | Beat
     | Roll
     | Members

@@ -20,7 +20,7 @@ T = TypeVar("T")
 
 EVERY_S = 1.0
 REPEAT_BEATS = 30
-"""Nothing acknowledges a part, so topics are repeated after this many beats, and everything to standbys."""
+"""Nothing acknowledges a part, so topics are repeated after this many beats, and everything to followers."""
 BYTES_PER_S = 100_000
 """To all other sites together. With the beats, that is under 1 Mbit/s."""
 BURST_S = 4.0
@@ -110,7 +110,7 @@ class Summaries:
             for outbox in self._outboxes.values():
                 self._mark(outbox, {name: part for name, part in self._own.items() if _SHARD not in name})
             for site, parts in self._parts.items():
-                self._home.tell_standbys(Summary(site, parts))
+                self._home.tell_followers(Summary(site, parts))
         if now - self._flushed_s >= self._links.beat_s / 2:
             self._flushed_s = now
             self._outboxes = {
@@ -130,9 +130,9 @@ class Summaries:
         self._mark(outbox, self._own)
         self._flush(outbox)
 
-    def introduce(self, standby: str) -> None:
+    def introduce(self, follower: str) -> None:
         for site, parts in self._parts.items():
-            self._home.send(standby, Summary(site, parts))
+            self._home.send(follower, Summary(site, parts))
 
     def heard(self, summary: Summary, pass_on: bool) -> None:
         site = summary.site
@@ -141,7 +141,7 @@ class Summaries:
             return
         self._parts[site] = parts
         if pass_on:
-            self._home.tell_standbys(summary)
+            self._home.tell_followers(summary)
         for name in summary.parts:
             self._decoded.get(site, {}).pop(name, None)
 

@@ -115,9 +115,9 @@ async def test_it_moves_where_it_is_asked_to_and_stays_if_it_cannot_get_there(jo
     assert (await cluster.hellos.get())[0] == cluster.addresses[2]
 
 
-async def test_it_makes_no_standby_connection_while_its_controller_is_crowded(joined, monkeypatch):
+async def test_it_makes_no_spare_connection_while_its_controller_is_crowded(joined, monkeypatch):
     cluster, _ = joined
-    monkeypatch.setattr(controller_connection, "STANDBY_DELAY_S", (0.6, 0.7))
+    monkeypatch.setattr(controller_connection, "SPARE_DELAY_S", (0.6, 0.7))
     cluster.crowded = True
     first = await cluster.connections.get()
     for _ in range(3):

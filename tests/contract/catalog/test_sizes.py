@@ -53,7 +53,7 @@ def lock_fence(request: rpc.TxnRequest) -> None:
         add_put(request, codec.FENCE_KEY, locked)
 
 
-@pytest.mark.parametrize("successor", ["standby", "restart", "standby of 0.6.0's leader"])
+@pytest.mark.parametrize("successor", ["follower", "restart", "follower of 0.6.0's leader"])
 @pytest.mark.parametrize("transactions", [2, 5, 7])
 async def test_a_large_commit_whose_writer_dies_is_whole_or_absent(
     replicas: Replicas, monkeypatch: pytest.MonkeyPatch, transactions: int, successor: str
@@ -79,7 +79,7 @@ async def test_a_large_commit_whose_writer_dies_is_whole_or_absent(
         await restart_all(replicas)
         await replicas.settled()
     else:
-        # This is how a standby campaigns.
+        # This is how a follower campaigns.
         await replicas.catalogs["c1"].commit(Fence("c1", 9, 9), Fence("c1", 10, 0), [], 30)
     await replicas.write(note("after"))
     for name in replicas.names:

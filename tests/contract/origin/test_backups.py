@@ -107,13 +107,13 @@ async def test_an_outdated_catalog_does_not_push_out_the_good_backups(site, gene
     assert {*names} > {*stay} and len(names) == KEPT + len(stay)
 
 
-@pytest.mark.parametrize("kind", ["empty", "recovering", "drill", "guest", "standby"])
+@pytest.mark.parametrize("kind", ["empty", "recovering", "drill", "guest", "follower"])
 async def test_only_the_leader_of_a_whole_catalog_takes_any(site, kind):
     site.catalog.state.versions = {} if kind == "empty" else site.catalog.state.versions
-    site.catalog.recovering, site.leader = kind == "recovering", "c1" if kind == "standby" else "c0"
+    site.catalog.recovering, site.leader = kind == "recovering", "c1" if kind == "follower" else "c0"
     site.core.recovery.is_drill, site.core.names.is_guest = kind == "drill", kind == "guest"
     assert await site.pass_hours(5) == []
-    assert bool(site.backups.notices()) is (kind in ("recovering", "standby"))
+    assert bool(site.backups.notices()) is (kind in ("recovering", "follower"))
 
 
 async def test_one_that_breaks_off_is_not_listed_and_is_cleared_away(site, monkeypatch):

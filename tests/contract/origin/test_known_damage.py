@@ -55,7 +55,7 @@ def refusing(code: str, part: str, methods=("GET",)):
 async def test_it_outlasts_the_marks_at_the_origin_and_ends_with_an_upload_that_is_not_read(origin, cluster):
     (file,) = (await cluster.publish("m:1", w=WEIGHTS)).manifest.files
     rot(origin.holding(WEIGHTS))
-    await cluster.standby.verify("m:1", ())
+    await cluster.follower.verify("m:1", ())
     (copy,) = (await cluster.origin.copies.find([file.sha256]))[file.sha256]
     await cluster.origin.bucket.delete(copy.mark_key)
     await cluster.leader.examine("m:1")
@@ -89,7 +89,7 @@ async def test_an_earlier_read_does_not_clear_a_later_finding(origin, cluster):
     away.rename(path)
     assert not await cluster.leader.examine("m:1")
     rot(path)
-    await cluster.standby.verify("m:1", ())
+    await cluster.follower.verify("m:1", ())
     await cluster.leader.examine("m:1")
     assert cluster.damaged("m:1") == ["w"]
 
@@ -112,7 +112,7 @@ async def test_it_reaches_a_version_that_no_machine_holds(origin, leading):
     for tag in "12":
         await leading.publish(f"m:{tag}", w=WEIGHTS, c=tag.encode())
     rot(origin.holding(WEIGHTS))
-    await leading.standby.verify("m:1", ())
+    await leading.follower.verify("m:1", ())
     await until(lambda: leading.damaged("m:2") == ["w"])
 
 
@@ -160,7 +160,7 @@ async def test_a_damaged_record_of_a_name_is_not_believed_and_is_written_again(o
     (path,) = origin.objects("versions")
     path.write_bytes(path.read_bytes().replace(right, wrong))
     assert await cluster.origin.claims_beyond(()) == [] and cluster.origin.damaged_claims
-    await cluster.standby.verify("m:1", ())
+    await cluster.follower.verify("m:1", ())
     assert await cluster.origin.claims_beyond(()) == [(version.manifest, 1)]
 
 
@@ -258,7 +258,7 @@ async def test_damage_that_a_restore_has_dropped_is_found_again_by_its_mark(orig
     backed_up = await cluster.publish("m:1", w=WEIGHTS)
     await cluster.publish("sound:1", w=b"other")
     rot(origin.holding(WEIGHTS))
-    await cluster.standby.verify("m:1", ())
+    await cluster.follower.verify("m:1", ())
     restored = Controllers(cluster.origin, cluster.folder)
     for version in (backed_up, cluster.cache.version("sound:1")):
         restored.cache.write(version)

@@ -78,17 +78,17 @@ def production_cluster() -> Iterator[RealCluster]:
 
 
 @contextmanager
-def standby_of(production: RealCluster, token: str) -> Iterator[RealCluster]:
-    (root := production.root / "standby").mkdir()
-    standby = RealCluster(root, 1, origin=production.host("origin"))
+def spare_cluster_of(production: RealCluster, token: str) -> Iterator[RealCluster]:
+    (root := production.root / "spare").mkdir()
+    spare = RealCluster(root, 1, origin=production.host("origin"))
     share_origin(root / "c0", production.root / "c0", token)
     try:
-        standby.start("controller", "c0")
-        standby.await_voters()
-        yield standby
+        spare.start("controller", "c0")
+        spare.await_voters()
+        yield spare
     finally:
-        standby.close()
-        print(*standby.log("c0").splitlines()[-15:], sep="\n")
+        spare.close()
+        print(*spare.log("c0").splitlines()[-15:], sep="\n")
         remove_tree(root)
 
 

@@ -185,7 +185,7 @@ class Lane:
         await stubborn.reopen_full(self.local, self.load, self._majority_with(forgetful))
 
     async def sever_and_depose(self, node: str) -> None:
-        # One that lost etcd's leader would only answer 503. The pair are standbys if there are enough.
+        # One that lost etcd's leader would only answer 503. The pair are followers if there are enough.
         spared = self.local.etcd_leader(), await self._leader()
         others = [other for other in self.rng.sample(self.nodes, len(self.nodes)) if other != spared[0]]
         pair = sorted(others, key=lambda other: other == spared[1])[:2]

@@ -23,15 +23,15 @@ from weightline.common.config import ControllerConfig
 
 
 async def drill(local: Local, load: Load, rng: Random) -> None:
-    """The standby's token would let it write to the origin. Its operator tries all that does harm."""
-    recorder, backup, home = load.caller.recorder, local.folder / "backup", local.folder / "standby"
+    """The spare cluster's token would let it write to the origin. Its operator tries all that does harm."""
+    recorder, backup, home = load.caller.recorder, local.folder / "backup", local.folder / "spare"
 
     async def succeeds(*words: object) -> bool:
         return (await _command(load, home, *words))[0] == 0
 
     async with contextlib.AsyncExitStack() as standing:
         async with expecting(recorder, "a drill opens its catalog"):
-            generation = await standing.enter_async_context(_standby(local, load, home, rng))
+            generation = await standing.enter_async_context(_spare(local, load, home, rng))
             await insist(load, "backup", backup)
             await _restore(load, home, backup, "--drill", "--discard", generation)
         async with expecting(recorder, "a drill answers its operator"):
@@ -58,7 +58,7 @@ async def drill(local: Local, load: Load, rng: Random) -> None:
 
 
 @contextlib.asynccontextmanager
-async def _standby(local: Local, load: Load, home: Path, rng: Random) -> AsyncIterator[int]:
+async def _spare(local: Local, load: Load, home: Path, rng: Random) -> AsyncIterator[int]:
     host = f"127.0.0.1:{rng.randrange(20_000, 30_000)}"
     await must(*WEIGHTLINE, "init", "--dir", home, "--controller", host, "--origin", "127.0.0.1:1")
     production, path = (
@@ -75,7 +75,7 @@ async def _standby(local: Local, load: Load, home: Path, rng: Random) -> AsyncIt
     if "ca_file" in theirs:
         with (home / "ca.pem").open("ab") as trusted:
             trusted.write((local.cluster_file.parent / theirs["ca_file"]).read_bytes())
-    with (local.folder / "standby.log").open("a") as log:
+    with (local.folder / "spare.log").open("a") as log:
         process = subprocess.Popen([*WEIGHTLINE, "controller", "--dir", home / "c0"], stdout=log, stderr=log)
     try:
         yield await _generation(load, home)

@@ -80,7 +80,7 @@ class Gates:
         for index, replica in enumerate(self.replicas):
             text = self._log(index).read_text()
             assert "Traceback" not in text, text
-            if replica.poll() is None and text.count("now steers") > text.count("stands by"):
+            if replica.poll() is None and text.count("now steers") > text.count("waits for it"):
                 return replica
         return None
 

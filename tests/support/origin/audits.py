@@ -37,7 +37,7 @@ class Controllers:
     def __init__(self, origin: Origin, folder: Path) -> None:
         self.origin, self.folder = origin, folder
         self.cache, self.reports = SchedulerCache(), {}
-        self.leader, self.standby = self._audit(), self._audit()
+        self.leader, self.follower = self._audit(), self._audit()
 
     def _audit(self) -> Audit:
         async def submit(command):

@@ -1,4 +1,4 @@
-"""One seeded run of restores, drills and takeovers, with two live fleets and any standbys on one origin.
+"""One seeded run of restores, drills and takeovers, with two fleets and any spare clusters on one origin.
 
 After each step, each fleet's catalog must show what its own operator did, and nothing that anyone else did.
 """
@@ -68,7 +68,7 @@ class Disasters:
         self.story: list[str] = []
         self._folder = folder
         self._clusters = 0
-        self._standby: Cluster | None = None
+        self._spare: Cluster | None = None
         """It has had a drill."""
 
     async def run(self) -> None:
@@ -135,34 +135,34 @@ class Disasters:
         await fleet.cluster.accept_loss()
 
     async def drill(self, fleet: Fleet) -> None:
-        """In the standby, the operator tries out everything that would harm the fleet."""
+        """In the spare cluster, the operator tries out everything that would harm the fleet."""
         rng = self.rng
-        if self._standby and rng.random() < 0.3:
-            self._standby.kill()
-            self._standby = None
-        standby, self._standby = self._standby or await self._set_up(), self._standby
+        if self._spare and rng.random() < 0.3:
+            self._spare.kill()
+            self._spare = None
+        spare, self._spare = self._spare or await self._set_up(), self._spare
         await asyncio.sleep(SETTLE_S)
-        await standby.restore(rng.choice(fleet.backups)[1], drill=True)
-        self._standby = standby
-        await self._until(lambda: _wrong_versions(standby, fleet.versions), "the drill")
+        await spare.restore(rng.choice(fleet.backups)[1], drill=True)
+        self._spare = spare
+        await self._until(lambda: _wrong_versions(spare, fleet.versions), "the drill")
         if rng.random() < 0.5:
-            await standby.submit(commands.EnrolMachine(f"trial{len(self.story)}", self._new_key()))
+            await spare.submit(commands.EnrolMachine(f"trial{len(self.story)}", self._new_key()))
         for name in rng.sample(sorted(fleet.machines), rng.randrange(3)):
-            await standby.attempt(commands.DeclareDead((name,)))
-            await standby.attempt(commands.ForgetMachines((name,)))
+            await spare.attempt(commands.DeclareDead((name,)))
+            await spare.attempt(commands.ForgetMachines((name,)))
         for name in rng.sample(sorted(fleet.versions), rng.randrange(len(fleet.versions) + 1)):
-            await standby.attempt(commands.RetireVersion(name, force=True))
+            await spare.attempt(commands.RetireVersion(name, force=True))
             with suppress(WeightlineError):
-                await self._purge(standby, name)
+                await self._purge(spare, name)
         if rng.random() < 0.3:
-            await self._must_refuse(fleet.cluster, await standby.back_up())
+            await self._must_refuse(fleet.cluster, await spare.back_up())
 
     async def take_over(self, fleet: Fleet) -> None:
         """The cluster is lost with its authorities. Machines enrol in the next, before or after a restore."""
         rng, backup = self.rng, self.rng.choice(fleet.backups)[1]
         fleet.cluster.kill()
-        if self._standby:
-            await self._must_refuse(self._standby, backup, ({}, {"take_over": True}))
+        if self._spare:
+            await self._must_refuse(self._spare, backup, ({}, {"take_over": True}))
         fleet.cluster = cluster = await self._set_up()
         names = rng.sample(sorted(fleet.machines), len(fleet.machines))
         early = rng.randrange(2)
@@ -248,7 +248,7 @@ class Disasters:
         return self.rng.randbytes(8).hex()
 
     def _check_writer(self, process: Process | None, key: str) -> None:
-        drilling = [each.process for each in self._standby.controllers] if self._standby else []
+        drilling = [each.process for each in self._spare.controllers] if self._spare else []
         assert process not in drilling, f"a drill wrote to the origin: {key}; {self.story}"
 
     def _check_files(self) -> None:

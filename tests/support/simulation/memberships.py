@@ -177,14 +177,14 @@ class Memberships(Fleet):
 
     async def drill(self, name: str) -> None:
         """It has production's authority, as if its keys had been copied, so only its own restraint counts."""
-        standby = await self._new_cluster("standby")
-        for each in standby.controllers:
+        spare = await self._new_cluster("spare")
+        for each in spare.controllers:
             each.process.trust.authority = self.sites["home"].leader.process.trust.authority
         await asyncio.sleep(1)
-        await standby.restore(await self.sites["home"].back_up(), drill=True)
+        await spare.restore(await self.sites["home"].back_up(), drill=True)
         await asyncio.sleep(3)
-        assert "standby" not in self.network.have_called_out, f"a drill called another site; {self.story}"
-        standby.kill()
+        assert "spare" not in self.network.have_called_out, f"a drill called another site; {self.story}"
+        spare.kill()
 
     async def take_over(self, name: str) -> None:
         """The heir has other authorities. It knows the fleet, but must join again."""

@@ -50,7 +50,7 @@ class Stage(World):
         return [s.name for s in self.state.starts.values() if s.state is State.RUNNING and not s.reason]
 
     def cast(self) -> list[Controller]:
-        """The leader, and then the standbys."""
+        """The leader, and then the followers."""
         return sorted(self.controllers, key=lambda each: each.name != self.consensus.fence.leader)
 
     def deafen(self, controller: Controller) -> None:
@@ -74,7 +74,7 @@ class Stage(World):
 
 
 @scene
-async def a_deaf_standby_that_takes_the_lead_ends_no_start(stage: Stage) -> None:
+async def a_deaf_follower_that_takes_the_lead_ends_no_start(stage: Stage) -> None:
     leader, deaf, other = stage.cast()
     stage.deafen(deaf)
     await asyncio.sleep(5 * DEAD_AFTER_S)
@@ -87,7 +87,7 @@ async def a_deaf_standby_that_takes_the_lead_ends_no_start(stage: Stage) -> None
 
 
 @scene
-async def a_standby_that_missed_one_controller_ends_no_start(stage: Stage) -> None:
+async def a_follower_that_missed_one_controller_ends_no_start(stage: Stage) -> None:
     leader, one, other = stage.cast()
     stage.network.severed |= {(one.name, other.name), (other.name, one.name)}
     await asyncio.sleep(5 * DEAD_AFTER_S)
@@ -99,7 +99,7 @@ async def a_standby_that_missed_one_controller_ends_no_start(stage: Stage) -> No
 
 
 @scene
-async def a_deaf_standby_shows_what_is_committed_or_refuses(stage: Stage) -> None:
+async def a_deaf_follower_shows_what_is_committed_or_refuses(stage: Stage) -> None:
     _, deaf, _ = stage.cast()
     stage.deafen(deaf)
     await asyncio.sleep(15)
@@ -113,7 +113,7 @@ async def a_deaf_standby_shows_what_is_committed_or_refuses(stage: Stage) -> Non
 
 
 @scene
-async def a_machine_that_is_gone_stays_unrouted_and_dies_under_a_standby_that_was_deaf(stage: Stage) -> None:
+async def a_machine_that_is_gone_stays_unrouted_and_dies_under_a_follower_that_was_deaf(stage: Stage) -> None:
     leader, one, other = stage.cast()
     stage.network.severed |= {(one.name, other.name), (other.name, one.name)}
     await asyncio.sleep(5)
@@ -128,8 +128,8 @@ async def a_machine_that_is_gone_stays_unrouted_and_dies_under_a_standby_that_wa
 
 @scene
 async def a_controller_that_wakes_revives_no_machine(stage: Stage) -> None:
-    leader, *standbys = stage.cast()
-    frozen = max(standbys, key=lambda each: each.core.agents())
+    leader, *followers = stage.cast()
+    frozen = max(followers, key=lambda each: each.core.agents())
     name = leader.core.telemetry.claimed_by(frozen.name)[0]
     machine = next(each for each in stage.machines if each.name == name)
     frozen.process.paused = machine.process.paused = True
@@ -140,7 +140,7 @@ async def a_controller_that_wakes_revives_no_machine(stage: Stage) -> None:
 
 @scene
 async def a_forget_that_was_never_committed_holds_up_no_start(stage: Stage) -> None:
-    leader, *standbys = stage.cast()
+    leader, *followers = stage.cast()
     await stage._insist(commands.StopStarts(tuple(stage.state.starts_on["m0"])))
     await stage._until("it stops", lambda: not stage.state.starts_on["m0"])
     stage.network.kill(stage.machines[0].process, with_goodbye=True)
@@ -160,15 +160,17 @@ async def a_forget_that_was_never_committed_holds_up_no_start(stage: Stage) -> N
     assert "m0" in stage.state.machines and stage.consensus.fence.leader != leader.name
     assert leader.core._leadership.scheduler.liveness.settled
     assert leader.core._leadership.scheduler.liveness.is_silent("m0")
-    assert await stage.ask(standbys[0], standbys[0].core.submit(commands.CreateStarts("k", SPEC, 1))) is None
+    assert (
+        await stage.ask(followers[0], followers[0].core.submit(commands.CreateStarts("k", SPEC, 1))) is None
+    )
 
 
 @scene
 async def a_controller_that_starts_during_a_silence_gets_the_machines_report(stage: Stage) -> None:
     await stage._insist(commands.StopStarts(tuple(stage.state.starts)))
     await asyncio.sleep(10)
-    machine, (leader, *standbys) = stage.machines[0], stage.cast()
-    other = next(each for each in standbys if each.name not in leader.core.telemetry.homes(machine.name))
+    machine, (leader, *followers) = stage.machines[0], stage.cast()
+    other = next(each for each in followers if each.name not in leader.core.telemetry.homes(machine.name))
     stage.network.kill(other.process, with_goodbye=True)
     machine.process.paused = True
     await asyncio.sleep(3)
@@ -240,10 +242,10 @@ SCENES |= {
 
 @scene
 async def neither_a_failover_nor_a_restart_of_all_controllers_shortens_the_endpoints(stage: Stage) -> None:
-    replicas, (leader, *standbys) = await _deploy(stage), stage.cast()
+    replicas, (leader, *followers) = await _deploy(stage), stage.cast()
     stage.network.kill(leader.process, with_goodbye=False)
     in_failover = await _offered(stage, 6)
-    for controller in standbys:
+    for controller in followers:
         stage.network.kill(controller.process, with_goodbye=False)
     await asyncio.sleep(10)
     for controller in stage.controllers:

@@ -1,4 +1,4 @@
-"""A standby restores production's backup on the same origin, while production runs."""
+"""A spare cluster restores production's backup on the same origin, while production runs."""
 
 import json
 import re
@@ -23,7 +23,7 @@ from tests.support.clusters.restoring import (
     restore_over,
     set_up_afresh,
     shown,
-    standby_of,
+    spare_cluster_of,
 )
 from weightline.net.pki.authority import signing_request
 from weightline.records.pods import KeyBody
@@ -36,15 +36,15 @@ def production() -> Iterator[RealCluster]:
         yield real
 
 
-def rehearse(standby: RealCluster, backup: Path) -> None:
-    assert "is a drill" in restore_over(standby, backup, "--drill")
-    assert shown(standby) == (["m0"], {"m:1": False, "later:1": False})
-    standby.join("trial")
-    standby.await_ready("trial")
-    standby.run("start", "later:1", "--gpus", 1)
+def rehearse(spare: RealCluster, backup: Path) -> None:
+    assert "is a drill" in restore_over(spare, backup, "--drill")
+    assert shown(spare) == (["m0"], {"m:1": False, "later:1": False})
+    spare.join("trial")
+    spare.await_ready("trial")
+    spare.run("start", "later:1", "--gpus", 1)
     for words in (("declare-dead", "m0"), ("forget", "m0"), ("retire", "m:1")):
-        standby.run(*words)
-    assert "is a drill" in refusal(standby, "purge", "m:1")
+        spare.run(*words)
+    assert "is a drill" in refusal(spare, "purge", "m:1")
 
 
 UNTOUCHED = ["m0"], {"m:1": False, "later:1": False}
@@ -60,28 +60,28 @@ def lists_that_name_the_mirror(real: RealCluster) -> list[bool]:
 def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let_it(
     production: RealCluster,
 ) -> None:
-    with standby_of(production, "write") as standby:
+    with spare_cluster_of(production, "write") as spare:
         eventually(lambda: lists_that_name_the_mirror(production) == [True] * 4)
         before = objects_at_origin(production)
-        rehearse(standby, production.root / "first")
-        with standby.client() as client:
+        rehearse(spare, production.root / "first")
+        with spare.client() as client:
             files = [(each.path, each.bytes, each.sha256) for each in client.get_version("later:1").files]
             with pytest.raises(Exception, match="is a drill"):
                 client.save_version("copy:1", files)
         # These credentials of the client's are good for the origin, as a bucket's may be.
-        file = standby.setup / "cluster.json"
+        file = spare.setup / "cluster.json"
         token = (production.root / "c0/origin-write.token").read_text().strip()
         file.write_text(json.dumps(json.loads(file.read_text()) | {"origin_token": token}))
-        with (standby.setup / "ca.pem").open("ab") as trusted:
+        with (spare.setup / "ca.pem").open("ab") as trusted:
             trusted.write((production.setup / "ca.pem").read_bytes())
-        source = write_model(standby.root / "source", {"a.bin": 1000}, "new")
-        assert "is a drill" in refusal(standby, "publish", "new:1", source)
-        standby.stop("c0")
-        shutil.rmtree(standby.root / "c0/data")
-        standby.start("controller", "c0")
-        eventually(lambda: json.loads(standby.run("catalog", "status", "--json"))["drill"])
-        standby.run("catalog", "restore", production.root / "first", "--drill")
-        assert shown(standby)[1] == UNTOUCHED[1]
+        source = write_model(spare.root / "source", {"a.bin": 1000}, "new")
+        assert "is a drill" in refusal(spare, "publish", "new:1", source)
+        spare.stop("c0")
+        shutil.rmtree(spare.root / "c0/data")
+        spare.start("controller", "c0")
+        eventually(lambda: json.loads(spare.run("catalog", "status", "--json"))["drill"])
+        spare.run("catalog", "restore", production.root / "first", "--drill")
+        assert shown(spare)[1] == UNTOUCHED[1]
         assert objects_at_origin(production) == before
     restore_over(production, production.root / "first")
     eventually(lambda: shown(production) == UNTOUCHED)
@@ -90,17 +90,17 @@ def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let
 def test_a_drill_is_never_promoted_and_changes_nothing_at_the_real_takeover(production: RealCluster) -> None:
     backup = production.root / "first"
     assert "this cluster's own" in refusal(production, "catalog", "restore", backup, "--drill")
-    with standby_of(production, "read") as standby:
-        assert "add --take-over" in refusal(standby, "catalog", "restore", backup)
-        rehearse(standby, backup)
+    with spare_cluster_of(production, "read") as spare:
+        assert "add --take-over" in refusal(spare, "catalog", "restore", backup)
+        rehearse(spare, backup)
         for options in ((), ("--take-over",)):
-            assert "never go into service" in refusal(standby, "catalog", "restore", backup, *options)
-        standby.join("m0")
-        assert "is a drill" in standby.failure("m0")
-        with standby.client() as client, pytest.raises(WeightlineError, match="is a drill"):
+            assert "never go into service" in refusal(spare, "catalog", "restore", backup, *options)
+        spare.join("m0")
+        assert "is a drill" in spare.failure("m0")
+        with spare.client() as client, pytest.raises(WeightlineError, match="is a drill"):
             request = signing_request("m0", ec.generate_private_key(ec.SECP256R1()))
             client.call("PUT", "/v1/kubernetes/nodes/m0/key", KeyBody, KeyBody(request))
-        of_drill = shutil.copy(back_up(standby, "drill"), production.root)
+        of_drill = shutil.copy(back_up(spare, "drill"), production.root)
     set_up_afresh(production)
     assert "drill" in refusal(production, "catalog", "restore", of_drill, "--take-over")
     restore_over(production, backup, "--take-over")

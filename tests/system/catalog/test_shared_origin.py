@@ -17,7 +17,7 @@ from tests.support.clusters.restoring import (
     restore_over,
     set_up_afresh,
     shown,
-    standby_of,
+    spare_cluster_of,
 )
 from weightline.controller.purging import users_of
 from weightline.etcd.lasting import Lasting
@@ -54,7 +54,7 @@ def id_of(real: RealCluster) -> str:
 def test_a_second_cluster_on_the_origin_keeps_its_versions_and_retirements_to_itself(
     production: RealCluster,
 ) -> None:
-    with standby_of(production, "write") as second:
+    with spare_cluster_of(production, "write") as second:
         with production.client() as client:
             files = [(each.path, each.bytes, each.sha256) for each in client.get_version("later:1").files]
         empty = back_up(second, "empty")
@@ -76,7 +76,7 @@ def test_a_second_cluster_on_the_origin_keeps_its_versions_and_retirements_to_it
 
 @pytest.mark.parametrize("first_to_purge", ["the first to save", "the second to save"])
 def test_files_go_with_the_last_purge(production: RealCluster, first_to_purge: str) -> None:
-    with standby_of(production, "write") as second:
+    with spare_cluster_of(production, "write") as second:
         back_up(second, "first")
         save_too(production, second, "later:1")
         early, late = (production, second) if "first" in first_to_purge else (second, production)
@@ -93,7 +93,7 @@ def test_files_go_with_the_last_purge(production: RealCluster, first_to_purge: s
 
 
 def test_force_deletes_for_all_and_no_further_cluster_saves_a_purged_version(production: RealCluster) -> None:
-    with standby_of(production, "write") as second:
+    with spare_cluster_of(production, "write") as second:
         with production.client() as client:
             files = [(each.path, each.bytes, each.sha256) for each in client.get_version("later:1").files]
             for name in ("both:1", "one:1"):
@@ -111,7 +111,7 @@ def test_force_deletes_for_all_and_no_further_cluster_saves_a_purged_version(pro
 def test_a_version_that_only_a_neighbour_has_purged_is_not_recovered_as_purged(
     production: RealCluster,
 ) -> None:
-    with standby_of(production, "write") as second:
+    with spare_cluster_of(production, "write") as second:
         save_too(production, second, "later:1")
         assert purge(second, "later:1").spared_for
     set_up_afresh(production)
@@ -139,7 +139,7 @@ def test_a_restore_keeps_what_was_saved_under_an_interim_id() -> None:
 def test_a_lost_cluster_that_comes_back_takes_nothing_from_its_heir(production: RealCluster) -> None:
     """Nor does the heir take anything from it."""
     publish(production, "both:1")
-    with standby_of(production, "write") as heir:
+    with spare_cluster_of(production, "write") as heir:
         restore_over(heir, production.root / "first", "--take-over")
         backup = back_up(heir, "own")
         assert purge(production, "later:1").freed_bytes == 0

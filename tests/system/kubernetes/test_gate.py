@@ -212,7 +212,7 @@ def test_the_start_of_a_pod_that_is_deleted_or_fits_nowhere_is_cancelled(scene: 
     eventually(lambda: {scene.start_of(name).state for name in ("deleted", "greedy")} == {State.STOPPED})
 
 
-def test_the_standby_takes_over_a_waiting_pod_and_outlasts_the_api_server(scene: Scene) -> None:
+def test_the_follower_takes_over_a_waiting_pod_and_outlasts_the_api_server(scene: Scene) -> None:
     publish(scene.cluster, "handed:1", 4 * LINK_BYTES_PER_S, warm=0)
     scene.kube.create(pod("p", "handed:1"))
     scene.shows("p", "Fetching")

@@ -150,8 +150,8 @@ def test_a_cluster_cannot_take_over_from_its_own_heir() -> None:
         inherit(backup("heir"), LOST, at_origin(LOST, heir_of_lost()), False)
 
 
-def test_each_drill_begins_afresh_but_for_the_standbys_own_keys() -> None:
-    first, _ = inherit(backup(), together(Lasting("standby"), enrolled("trial", "t")), at_origin(LOST), True)
+def test_each_drill_begins_afresh_but_for_the_spares_own_keys() -> None:
+    first, _ = inherit(backup(), together(Lasting("spare"), enrolled("trial", "t")), at_origin(LOST), True)
     first = together(first, retired("m:1"), revoked("m0", "first"), revoked("scrapped", "s"))
     second, keys = inherit(backup(), first, at_origin(together(LOST, retired("a:1"))), True)
     assert is_drill(first.cluster) and is_drill(second.cluster) and first.cluster != second.cluster
@@ -161,7 +161,7 @@ def test_each_drill_begins_afresh_but_for_the_standbys_own_keys() -> None:
 
 def test_a_drill_is_refused_where_a_machine_of_the_backups_cluster_has_enrolled() -> None:
     with pytest.raises(WeightlineError, match="m0 has enrolled here"):
-        inherit(backup(), together(Lasting("standby"), enrolled("m0", "early")), at_origin(LOST), True)
+        inherit(backup(), together(Lasting("spare"), enrolled("m0", "early")), at_origin(LOST), True)
 
 
 @pytest.mark.parametrize(("key", "has_neighbour"), [("first", True), ("unlisted", False)])

@@ -58,15 +58,15 @@ async def test_a_backup_that_is_not_read_is_given_up(monkeypatch):
 async def test_a_scheduler_that_cannot_be_rebuilt_neither_ends_the_controller_nor_leads(monkeypatch):
     monkeypatch.setattr(leadership, "Scheduler", Mock())
     monkeypatch.setattr(leadership, "REBUILD_AGAIN_S", 0.0, raising=False)
-    standby = leadership.Leadership(
+    follower = leadership.Leadership(
         Mock(wan_bytes_per_s=None), Mock(stretch=1.0), Mock(), Mock(), Mock(), Mock(), Random(0)
     )
-    standby._rebuild, standby._is_time_to_campaign = Mock(side_effect=KeyError), Mock()
-    standby.start_over()
-    running = asyncio.create_task(standby.run())
-    while standby._rebuild.call_count < 3 and not running.done():
+    follower._rebuild, follower._is_time_to_campaign = Mock(side_effect=KeyError), Mock()
+    follower.start_over()
+    running = asyncio.create_task(follower.run())
+    while follower._rebuild.call_count < 3 and not running.done():
         await asyncio.sleep(0.01)
-    assert not running.done() and not standby._is_time_to_campaign.called
+    assert not running.done() and not follower._is_time_to_campaign.called
     running.cancel()
 
 

@@ -27,7 +27,7 @@ from weightline.records.starts import StartSpec
         ((), False, 0.1, False),
         (("leader",), False, 0.1, True),
         ((), False, 5.0, True),
-        (("standby",), False, 5.0, False),
+        (("follower",), False, 5.0, False),
         ((), True, 5.0, False),
         (("leader",), True, 0.1, True),
     ],
@@ -42,7 +42,7 @@ def test_the_lead_leaves_a_slow_controller_and_never_goes_to_one(
     monkeypatch.setattr("weightline.controller.leader.leadership.Scheduler", Mock())
     catalog = Mock(fence=Fence("leader", 1, 0), slow=slow, members=())
     mesh = Mock(is_isolated=lambda _: False, has_hung_up=lambda _: False, is_busy=lambda _: is_busy)
-    mesh.name = "standby"
+    mesh.name = "follower"
     leadership = Leadership(
         Mock(wan_bytes_per_s=None), Mock(awake_s=fence_still_s), catalog, mesh, Mock(), Mock(), Random(0)
     )
@@ -50,7 +50,7 @@ def test_the_lead_leaves_a_slow_controller_and_never_goes_to_one(
 
 
 @pytest.mark.parametrize(("replicas", "warnings"), [(300, []), (MAX_REPLICAS, [2.5])])
-async def test_standbys_are_warned_before_the_keys_are_read(replicas, warnings):
+async def test_followers_are_warned_before_the_keys_are_read(replicas, warnings):
     catalog = Mock(generation=1, limits=Limits(), fence=None)
     catalog.read, warned = AsyncMock(side_effect=asyncio.CancelledError), []
     term = Term(Fence("c0", 1, 0), Clock(), catalog, Mock(), Mock())
@@ -65,7 +65,7 @@ async def test_standbys_are_warned_before_the_keys_are_read(replicas, warnings):
     ("busy_s", "hangs_up", "quiet_s", "campaigns"),
     [(0.0, False, 2.0, True), (2.5, False, 2.0, False), (2.5, False, 2.6, True), (2.5, True, 0.5, True)],
 )
-def test_a_standby_waits_that_long_unless_the_leader_has_gone(busy_s, hangs_up, quiet_s, campaigns):
+def test_a_follower_waits_that_long_unless_the_leader_has_gone(busy_s, hangs_up, quiet_s, campaigns):
     clock, catalog = Mock(awake_s=0.0), Mock(fence=Fence("c0", 1, 1), slow=(), members=())
     mesh, channel = Mesh("c1", Mock(), Mock(), clock, Mock(barred=()), catalog), Mock()
     channel.peer.name = "c0"
@@ -74,9 +74,9 @@ def test_a_standby_waits_that_long_unless_the_leader_has_gone(busy_s, hangs_up, 
     if hangs_up:
         channel.on_close()
     config = Mock(link_bytes_per_s=None, origin_bytes_per_s=None, wan_bytes_per_s=None)
-    standby = Leadership(config, clock, catalog, mesh, Mock(), Mock(), Random(0))
+    follower = Leadership(config, clock, catalog, mesh, Mock(), Mock(), Random(0))
     clock.awake_s = quiet_s
-    assert standby._is_time_to_campaign() == campaigns
+    assert follower._is_time_to_campaign() == campaigns
 
 
 async def test_a_leader_that_lost_its_term_over_a_long_step_warns_before_it_meets_that_again(monkeypatch):

@@ -37,5 +37,5 @@ def test_the_spread_that_chance_gives_is_left_alone():
     assert settle({"c0": 322, "c1": 345, "c2": 333}, "c0") == 0
 
 
-def test_a_leader_with_one_standby_keeps_its_half():
+def test_a_leader_with_one_follower_keeps_its_half():
     assert settle({"c0": 5_000, "c1": 5_000}, "c0") == 0

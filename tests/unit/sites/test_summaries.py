@@ -26,7 +26,7 @@ class Leader:
     def __init__(self, name, sites, guest=False):
         self.now, self.sent_bytes, self.state = 0.0, 0, CatalogState()
         known = {f"s{n}": Site(f"s{n}", guest=guest and n == 1) for n in range(sites)}
-        home = SimpleNamespace(me=known[name], known=known, leads=True, tell_standbys=lambda _: None)
+        home = SimpleNamespace(me=known[name], known=known, leads=True, tell_followers=lambda _: None)
         home.monotonic = home.awake_s = lambda: self.now
         self.links = Links(home)
         self.summaries = Summaries(home, self.links)
@@ -100,10 +100,10 @@ def test_a_summary_that_is_unreadable_or_too_large_counts_as_none():
 
 
 def test_whoever_missed_a_part_gets_it_although_it_never_changes():
-    site, standby = Leader("s0", 3), Leader("s2", 3)
+    site, follower = Leader("s0", 3), Leader("s2", 3)
     site.summaries.publish(NEWS, lambda: 7)
     site.wait(2)
     site.other.summaries.forget("s0")
-    site.summaries._home.tell_standbys = lambda summary: standby.summaries.heard(summary, pass_on=False)
+    site.summaries._home.tell_followers = lambda summary: follower.summaries.heard(summary, pass_on=False)
     site.wait(30)
-    assert site.other.summaries.summary("s0", NEWS) == standby.summaries.summary("s0", NEWS) == 7
+    assert site.other.summaries.summary("s0", NEWS) == follower.summaries.summary("s0", NEWS) == 7

@@ -58,7 +58,7 @@ class UsageMetrics:
             self._teams.waits.observe(self._teams.of(team_of(start, self._state.teams)), seconds)
 
     def sample(self, monotonic: float, leads: bool) -> None:
-        """Call it at every commit. A standby keeps the time too, to count the gap if it takes over."""
+        """Call it at every commit. A follower keeps the time too, to count the gap if it takes over."""
         if self._sampled_at is None:
             self._sampled_at = monotonic
         if (passed_s := monotonic - self._sampled_at) < SAMPLE_S:

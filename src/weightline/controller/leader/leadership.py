@@ -36,7 +36,7 @@ PATIENCE_IF_IN_TOUCH_S = 1.6
 PATIENCE_IF_DEAF_S = 2.0
 """A controller that hears no quorum gets few commands and reports, so any other would lead better."""
 PATIENCE_A_RECENT_TERM_S = 0.4
-"""If a large batch keeps outlasting the standbys' patience, each new term gets longer to finish it."""
+"""If a large batch keeps outlasting the followers' patience, each new term gets longer to finish it."""
 REMEMBER_OUSTING_S = 30.0
 """For this long, each replacement of a leader that was still in touch doubles PATIENCE_IF_IN_TOUCH_S.
 
@@ -48,13 +48,13 @@ STAGGER_S = 0.15
 WATCH_S = 0.025
 REBUILD_AGAIN_S = 5.0
 NEWS_A_STEP = 1_000
-"""A whole fleet can have news at once, and acting on all of it would outlast the standbys' patience."""
+"""A whole fleet can have news at once, and acting on all of it would outlast the followers' patience."""
 
 log = logging.getLogger(__name__)
 
 
 class Leadership:
-    """Follows the catalog with a standby scheduler, decides when to take the lead, and runs each term."""
+    """Follows the catalog with a scheduler that only observes, takes the lead, and runs each term."""
 
     def __init__(
         self,

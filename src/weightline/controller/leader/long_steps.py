@@ -11,7 +11,7 @@ MARGIN = 3
 
 
 class LongSteps:
-    """A controller that lost the lead over a long step will meet it again, and then warns the standbys.
+    """A controller that lost the lead over a long step will meet it again, and then warns the followers.
 
     It outlasts the terms of its controller.
     """
@@ -37,5 +37,5 @@ class LongSteps:
 
     @property
     def warning_s(self) -> float:
-        """For how long the standbys should wait for the next step, if that is longer than usual."""
+        """For how long the followers should wait for the next step, if that is longer than usual."""
         return MARGIN * self._lost_s if self._monotonic() < self._warns_until else 0.0

@@ -12,7 +12,7 @@ from weightline.records.versions import Version
 START_BYTES = 600
 """About what a new start takes in a commit, apart from its spec."""
 MAX_MEMBERS_A_REQUEST = 2_500
-"""Booking more could keep the leader from its commits for so long that a standby took over."""
+"""Booking more could keep the leader from its commits for so long that a follower took over."""
 MAX_OWNER_BYTES = 1_024
 MAX_PART_BYTES = 1_536 * 1_024
 """Of what shares a record with other things. No object of Kubernetes is larger."""

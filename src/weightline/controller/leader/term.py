@@ -59,9 +59,9 @@ from weightline.records.starts import EndedStart, Request, Start
 T = TypeVar("T")
 
 BEAT_S = 0.15
-"""The fence moves at least this often, which is how standbys know that the leader lives."""
+"""The fence moves at least this often, which is how followers know that the leader lives."""
 LONE_BEAT_S = 0.6
-"""With no standby, an idle commit only keeps the clock of deadlines going."""
+"""With no follower, an idle commit only keeps the clock of deadlines going."""
 IDLE_STEP_S = 0.004
 COMMIT_TIMEOUT_S = 2.0
 MAX_WAITING = 5_000
@@ -70,7 +70,7 @@ HOLD_S = 4.0
 BATCH_DECIDING_S, BATCH_WHILE_BEHIND_S = 0.04, 0.1
 MAX_BATCH_COMMANDS = 500
 MANY_STARTS, S_A_START, LONGEST_STEP_S = 2_000, 0.000_5, 2.5
-"""A request is decided in one piece. Standbys are warned of a large one, or they would take the lead."""
+"""A request is decided in one piece. Followers are warned of a large one, or they would take the lead."""
 BEHIND_S = 0.25
 """Once every batch has left commands waiting for this long, advice gives way to them."""
 SHED_AFTER_S = 4.0

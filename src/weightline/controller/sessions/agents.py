@@ -76,7 +76,7 @@ MANIFEST_BYTES_A_BEAT = 4 * 1024 * 1024
 """More than this is sent in parts, one for each of the agent's heartbeats, so that no link chokes on it."""
 UNPAUSED_STARTS, PAUSE_S_A_START, LONGEST_PAUSE_S = 64, 0.000_2, 0.5
 CROWD = 50
-"""From this many Hellos a second on, agents are told to put off their standby connections."""
+"""From this many Hellos a second on, agents are told to put off their spare connections."""
 CALLING_S = 8.0
 INVITATION_S = 3.0
 """How long an agent has to move. One that has not by then cannot reach the other controller."""

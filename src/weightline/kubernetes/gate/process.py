@@ -93,7 +93,7 @@ class GateController:
                     task.cancel()
         finally:
             await self._election.resign()
-        log.warning("this replica has lost the lease, and stands by")
+        log.warning("this replica has lost the lease, and waits for it")
 
     async def _reload_settings(self) -> None:
         complaint = ""

@@ -16,7 +16,7 @@ SiteName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 
 ORIGIN = "origin"
 """Stands for the origin wherever sites are named. It lies outside every site."""
-_MOST_SITES_WITH_STANDBYS = 8
+_MOST_SITES_WITH_FOLLOWERS = 8
 OriginEvidence = Literal["look", "hash", "read"]
 """Nothing, as at S3 or with a mirror; its own hash of the files; or a whole read by the machine."""
 
@@ -124,7 +124,7 @@ class Fleet(Data):
 
     @property
     def controllers_per_site(self) -> int:
-        return self.controllers or (3 if len(self.sites) <= _MOST_SITES_WITH_STANDBYS else 1)
+        return self.controllers or (3 if len(self.sites) <= _MOST_SITES_WITH_FOLLOWERS else 1)
 
     def every_site(self) -> tuple[Site, ...]:
         """A fleet without sites is one site with an empty name."""

@@ -29,7 +29,7 @@ def routes_for(
         yield member, tuple([_route(member, s, stand_ins.get((member, s)), spares) for s in stripes])
 
 
-def standby_route(machine: str, holders: Sequence[Peer]) -> Route:
+def fallback_route(machine: str, holders: Sequence[Peer]) -> Route:
     """For a machine in no tree, since it rebuilds. It says so if it lacks chunks, and is then put in one."""
     first = crc32(machine.encode())
     peers = tuple(holders[(first + index) % len(holders)] for index in range(min(HOLDERS, len(holders))))

@@ -58,7 +58,7 @@ class Planner:
     """Decides where starts go, and what each machine should fetch, load, keep and evict.
 
     It is pure: the time comes in as `now`, durations as `working_s` and chance as `rng`.
-    On a standby it only keeps track.
+    On a follower it only keeps track.
     """
 
     def __init__(
@@ -331,13 +331,13 @@ class Planner:
         need, known = self._needs.of(spec, deployment), self._fleet.by_name
         if isinstance(need, Reason):
             return dict.fromkeys(machines, need.message)
-        self._requests.protect_on_standby()
+        self._requests.protect_on_follower()
         return filters.explain(
             self._fleet, self._needs.preempting(need), [known[name] for name in machines if name in known]
         )
 
     def notices(self, now: float) -> list[str]:
-        self._requests.protect_on_standby()
+        self._requests.protect_on_follower()
         slow = sorted(self._fleet.hosts[i].name for i in members(self._fleet.slow_disks & self._fleet.usable))
         named = ", ".join(slow[:10]) + (" and more" if slow[10:] else "")
         notice = f"disks are slow on {named}; starts go there only if no other machine has room"
@@ -380,7 +380,7 @@ class Planner:
         """Fetches in reports were adopted as they were heard. All wants will now be sent again."""
         index = self._index
         # No machine may be told anything before its protected copies are known.
-        self._requests.protect_on_standby()
+        self._requests.protect_on_follower()
         self._follow_queue()
         index.leading = True
         kept = (each for each in self._state.leases.values() if each.purpose is leases.Purpose.KEEP)

@@ -80,7 +80,7 @@ class Anywhere:
         cache.end_listeners.append(lambda start: self._lately_ended.append(start.name))
 
     def offer(self, site: str, spec: StartSpec) -> Offer:
-        """What this site, which has that name, could start now. A standby can say so too."""
+        """What this site, which has that name, could start now. A follower can say so too."""
         cache = self._cache
         offer = Offer(site, generation=cache.generation, revision=cache.revision)
         try:

@@ -13,7 +13,7 @@ from weightline.policy import progress
 from weightline.policy.agent import line
 from weightline.policy.fanout import Fanout, Receiver
 from weightline.policy.fanout.planner import FEEDS_A_STEP
-from weightline.policy.fanout.routes import standby_route
+from weightline.policy.fanout.routes import fallback_route
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import cargo
 from weightline.policy.scheduler.cache import SchedulerCache
@@ -67,7 +67,7 @@ class _Swarm:
     """Kept until the fan-out has seen the machine leave, since it repeats none for one that comes back."""
     unplanned: dict[str, None] = field(default_factory=dict)
     """The machines whose guidance waits for the next plan."""
-    standbys: dict[str, FetchPlan] = field(default_factory=dict)
+    fallbacks: dict[str, FetchPlan] = field(default_factory=dict)
     """Those of `plans` that are for machines which rebuild, and so are in no tree."""
     replan_at: float = 0.0
     """Zero if a machine is waiting for its plan."""
@@ -258,7 +258,7 @@ class Guide:
         if pause_s > 0:
             self._sent_at[name] = self._cache.now
         plans = {
-            version: swarm.standbys.get(name) or self._entrances.routed(version, swarm.plans[name])
+            version: swarm.fallbacks.get(name) or self._entrances.routed(version, swarm.plans[name])
             for version, swarm in swarms.items()
             if name in swarm.plans
         }
@@ -282,7 +282,7 @@ class Guide:
             if count % RECEIVERS_A_STEP == 0:
                 yield False
         holders = {name: self._peer(name) for name in self._sources(version, swarm, receivers)}
-        if rebuilders or swarm.standbys:
+        if rebuilders or swarm.fallbacks:
             self._stand_by(swarm, rebuilders, [*holders.values()])
             holders |= {
                 n: self._peer(n) for n in islice(rebuilders, MIN_HOLDERS_OFFERED + 2 * len(receivers))
@@ -310,7 +310,7 @@ class Guide:
 
     def _take_plans(self, swarm: _Swarm, receivers: Container[str], changed: dict[str, FetchPlan]) -> None:
         kept = {name: plan for name, plan in swarm.plans.items() if name in receivers}
-        swarm.plans = kept | changed | swarm.standbys
+        swarm.plans = kept | changed | swarm.fallbacks
         self._unsent |= swarm.unplanned | dict.fromkeys(changed)
         swarm.unplanned = {}
         swarm.is_pressing &= not swarm.replan_at and (
@@ -337,13 +337,13 @@ class Guide:
         return find()
 
     def _stand_by(self, swarm: _Swarm, rebuilders: dict[str, None], holders: list[Peer]) -> None:
-        before, swarm.standbys, stripes = swarm.standbys, {}, self._fanout.stripes(swarm.cargo)
+        before, swarm.fallbacks, stripes = swarm.fallbacks, {}, self._fanout.stripes(swarm.cargo)
         for name in rebuilders:
             plan = before.get(name)
             if plan is None or plan.stripes != stripes or (holders and plan.reads_origin):
-                plan = self._entrances.confined(FetchPlan((standby_route(name, holders),), stripes=stripes))
+                plan = self._entrances.confined(FetchPlan((fallback_route(name, holders),), stripes=stripes))
                 self._unsent[name] = None
-            swarm.standbys[name] = plan
+            swarm.fallbacks[name] = plan
 
     def _receiver(self, name: str, version: str) -> Receiver:
         copy = self._fetching[name][version]

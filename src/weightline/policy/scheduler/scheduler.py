@@ -83,7 +83,7 @@ class Guiding(Protocol):
 
 
 class Scheduler:
-    """On a standby it only observes. A leader's decisions take effect here before they are committed,
+    """On a follower it only observes. A leader's decisions take effect here before they are committed,
     so after a commit that fails, the caller must `follow` the committed state again.
     """
 
@@ -292,7 +292,7 @@ class Scheduler:
         return Step(cache.take_batch(), guidance, unfinished, self._reloads.next_drain_ends_in_s)
 
     def notices(self, now: float) -> list[str]:
-        """What an operator should know. A standby gives the same as the leader."""
+        """What an operator should know. A follower gives the same as the leader."""
         of_machines = self._registrations.notices(now) + self.liveness.notices() + self._faulty.notices()
         defects = self._cache.defects.notices() + self._cache.unloaded.notices()
         return defects + of_machines + self.planner.notices(now)

@@ -127,15 +127,15 @@ def test_a_packed_transfer_that_beats_the_link_is_expected_to_finish_sooner():
 
 def test_a_new_leader_keeps_the_spares_that_reports_show():
     leader, used, spares = cold_burst(20)
-    standby = Bench(60, lead=False)
+    follower = Bench(60, lead=False)
     for record in (*leader.state.versions.values(), *leader.state.starts.values()):
-        standby.apply(record)
-    standby.now += 3
+        follower.apply(record)
+    follower.now += 3
     for machine in used | spares:
-        standby.progress(machine, "a:1", 0.3)
-    standby.planner.lead(standby.now)
-    standby.step()
-    assert standby.fetching("a:1") == used | spares
+        follower.progress(machine, "a:1", 0.3)
+    follower.planner.lead(follower.now)
+    follower.step()
+    assert follower.fetching("a:1") == used | spares
 
 
 def test_a_deposed_leader_forgets_fetches_that_have_ended():

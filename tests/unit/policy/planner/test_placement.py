@@ -241,7 +241,7 @@ def test_an_explanation_counts_kept_copies_as_placement_does(lead):
 
 
 @pytest.mark.parametrize("kept_on", ["m0", "m1", "m2"])
-def test_a_standby_and_the_next_leader_keep_the_copies_that_the_leader_chose(kept_on):
+def test_a_follower_and_the_next_leader_keep_the_copies_that_the_leader_chose(kept_on):
     bench = Bench(3, lead=False)
     bench.publish("kept:1", 80 * GB, keep=1)
     bench.publish("a:1", 50 * GB)

@@ -22,7 +22,7 @@ def test_an_agent_that_never_reports_is_awaited_briefly_and_then_named():
     assert not fleet.scheduler.notices(fleet.now)
 
 
-def test_a_standby_that_takes_the_lead_gives_a_queued_start_its_full_time():
+def test_a_follower_that_takes_the_lead_gives_a_queued_start_its_full_time():
     fleet = Fleet(1, stall_timeout_s=20)
     fleet.publish("a:1")
     fleet.stuck.add("m0")

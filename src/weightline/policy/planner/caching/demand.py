@@ -81,7 +81,7 @@ class Histories:
         return Demand(DEMAND_NAME, now, dict(totals), shares)
 
     def restore(self, saved: Demand, now: float) -> None:
-        """Takes in the saved demand, since a standby has seen only the starts since it came up."""
+        """Takes in the saved demand, since a follower has seen only the starts since it came up."""
         for name, share in saved.shares.items():
             version = self._index.version(name)
             day = share * saved.waves.get(version.model, 0.0)

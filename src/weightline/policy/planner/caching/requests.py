@@ -66,8 +66,8 @@ class Requests:
         if any(self._counts(version)):
             self.in_force[version] = None
 
-    def protect_on_standby(self) -> None:
-        """A standby does not steer, so it works out the protected copies when they are asked for."""
+    def protect_on_follower(self) -> None:
+        """A follower does not steer, so it works out the protected copies when they are asked for."""
         for version in () if self._index.leading else list(self.in_force):
             self._protect(version)
 

@@ -216,7 +216,7 @@ class VersionState:
     """Those of `incoming` whose fetch cannot begin until a last copy has been read."""
     protected: Mask = 0
     reported_protected: Mask = 0
-    """As agents say. From this a standby knows the leader's choice until that can be committed."""
+    """As agents say. From this a follower knows the leader's choice until that can be committed."""
     leased: Mask = 0
     """The machines on which a leader has committed it as kept."""
     fetches: dict[MachineEntry, Fetch] = field(default_factory=dict)

@@ -94,7 +94,7 @@ NOTHING_RESERVED = Reserved()
 
 
 class Queue:
-    """A leader changes it and commits each entry in its deployment's record. A standby follows those."""
+    """A leader changes it and commits each entry in its deployment's record. Followers read those."""
 
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet

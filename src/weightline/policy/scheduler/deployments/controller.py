@@ -25,7 +25,7 @@ from weightline.records.teams import Team, owner_of
 from weightline.records.versions import Version
 
 WORK_A_STEP, WORK_A_PASS = 20_000, 20
-"""In replicas looked at. A step that outlasts the standbys' patience costs the leader its term."""
+"""In replicas looked at. A step that outlasts the followers' patience costs the leader its term."""
 _DEFECT = Reason(Code.INTERNAL, "the scheduler fails on it, so its replicas are left as they are for now")
 _SPARES = ""
 """Stands for a deployment in `_warming`."""

@@ -51,7 +51,7 @@ LEAST_DRAIN_S = 2.0
 """When the count comes back and needs their GPUs, drains with over LONG_DRAIN_S left end after this long."""
 PROBATION_LOOK_S = 10.0
 STARTS_PER_STEP = 1_000
-"""More would keep the leader from its commits for so long that a standby might take over."""
+"""More would keep the leader from its commits for so long that a follower might take over."""
 NO_RETRY = "no_retry"
 _NO_SURGE = Reason(Code.CONFLICT, "max_surge is 0")
 _PAUSED = Reason(Code.SERVER_EXITED, "its last replicas failed, so it pauses before it starts the next")
