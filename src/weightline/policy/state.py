@@ -152,7 +152,8 @@ class CatalogState:
         # Dicts, not sets, so that iteration order repeats from run to run.
         self.starts_on: defaultdict[str, dict[str, Start]] = defaultdict(dict)
         self.starts_of_deployment: defaultdict[str, dict[str, Start]] = defaultdict(dict)
-        """Its replicas, and not their members."""
+        """Its replicas, and neither their members nor its standbys."""
+        self.standbys_of: defaultdict[str, dict[str, Start]] = defaultdict(dict)
         self.rolled_back_by: dict[str, dict[str, Deployment]] = {}
         """By version, with no empty entries."""
         self.members: dict[str, dict[int, Start]] = {}
@@ -397,7 +398,7 @@ class CatalogState:
             if not self.members[old.member.group]:
                 del self.members[old.member.group]
         elif old and old.deployment and not old.disowned:
-            del self.starts_of_deployment[old.deployment][old.name]
+            del (self.standbys_of if old.standby else self.starts_of_deployment)[old.deployment][old.name]
         if old and old.owner and self.start_of_pod.get(old.owner.uid) is old:
             del self.start_of_pod[old.owner.uid]
         if new and new.owner:
@@ -407,7 +408,7 @@ class CatalogState:
         if new and new.member:
             self.members.setdefault(new.member.group, {})[new.member.rank] = new
         elif new and new.deployment and not new.disowned:
-            self.starts_of_deployment[new.deployment][new.name] = new
+            (self.standbys_of if new.standby else self.starts_of_deployment)[new.deployment][new.name] = new
         if self.teams or (new and new.deployment) or (old and old.deployment):
             self.quotas.start_changed(old, new)
 

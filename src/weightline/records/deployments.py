@@ -84,6 +84,8 @@ class Desired(Data):
     reload: bool = False
     """Running servers take `spec` through `on_load`, and go back the same way. It needs format 3."""
     given: Given = Given()
+    standby: int = 0
+    """The most replicas that are kept ready beside the count, on idle GPUs. It needs format 5."""
 
     @property
     def most_replicas(self) -> int:
@@ -94,7 +96,7 @@ class Desired(Data):
     @property
     def etag(self) -> str:
         """Changes with the desired state and with nothing else, also across a deletion or a restore."""
-        newer = filter(None, [self.canary, self.reload])
+        newer = filter(None, [self.canary, self.reload, self.standby and {"standby": self.standby}])
         fields = [self.spec, self.replicas, self.limits, self.updated_at, *newer]
         return hashlib.blake2b(msgpack.encode(fields, order="sorted"), digest_size=8).hexdigest()
 

@@ -11,6 +11,8 @@ LEVEL = 5
 """That of this release. Compare with the level that brought a feature, and never with this one."""
 MIRRORS_LEVEL = 5
 """That of 0.9.0, which brought mirrors."""
+STANDBYS_LEVEL = 5
+"""That of 0.9.0, which brought standby replicas."""
 LEAST_LEVEL = 4
 """That of 0.8.0, the oldest release that may run beside this one. A lower format is raised to it."""
 

@@ -303,6 +303,8 @@ class Start(Data, tag="start"):
     """When its deployment first lacked it, if that was before it could be made."""
     failure: Reason | None = None
     """It failed while queued, and is `stopping` until its prestarted process has gone. It needs format 5."""
+    standby: bool = False
+    """It has no requests and is in no list of endpoints, so it may be killed. It needs format 5."""
 
     @property
     def waits_from(self) -> float:

@@ -69,6 +69,7 @@ class Starts:
         prefer: Sequence[Mapping[int, str]] = (),
         preempts: bool = True,
         owed: int = 0,
+        standby: bool = False,
     ) -> tuple[list[Start], Reason | None]:
         """Books as many whole replicas as there is room for. Returns them, and why not more.
 
@@ -87,12 +88,12 @@ class Starts:
                 None if len(admitted) < owed else self.load.refusal(spec, spec.machines or 1, deployment)
             )
             spots = is_full or (
-                [alike] if alike else self.find_spots(spec, avoid, deployment, survivors, preempts)
+                [alike] if alike else self.find_spots(spec, avoid, deployment, survivors, preempts, standby)
             )
             if isinstance(spots, Reason):
                 return admitted, spots
-            admitted.append(self._book(self.new(spec, deployment), spots))
-            if len(spots) == 1 and len(admitted) < count:
+            admitted.append(self._book(self.new(spec, deployment, standby=standby), spots))
+            if len(spots) == 1 and len(admitted) < count and not standby:
                 alike = self._planner.place_alike(spec, spots[0], self._cache.now)
         return admitted, None
 
@@ -111,11 +112,12 @@ class Starts:
         deployment: str | None = None,
         survivors: Mapping[int, str] = {},
         preempts: bool = True,
+        standby: bool = False,
     ) -> list[Assignment] | Reason:
         """Where each rank of one replica would go. It books nothing."""
         suspects = self.faulty.suspects(spec)
         return self._planner.place_replica(
-            spec, self._cache.now, avoid, deployment, suspects, survivors, preempts
+            spec, self._cache.now, avoid, deployment, suspects, survivors, preempts, standby
         )
 
     def find_spot(
@@ -135,7 +137,10 @@ class Starts:
             self.attempt(start, spot, cause)
         elif isinstance(
             spots := self.find_spots(
-                start.spec.whole if start.member else start.spec, avoid, start.deployment
+                start.spec.whole if start.member else start.spec,
+                avoid,
+                start.deployment,
+                standby=start.standby,
             ),
             Reason,
         ):
@@ -240,7 +245,13 @@ class Starts:
         cache.write(stopping)
         return stopping
 
-    def new(self, spec: StartSpec, deployment: str | None = None, owner: Owner | None = None) -> Start:
+    def new(
+        self,
+        spec: StartSpec,
+        deployment: str | None = None,
+        owner: Owner | None = None,
+        standby: bool = False,
+    ) -> Start:
         """Makes a start, which is not written until it has an attempt or is refused."""
         self._created += 1
         cache = self._cache
@@ -249,6 +260,13 @@ class Starts:
         name = self.given_ids.popleft() if is_given else own_id
         id = known.id if (known := cache.state.deployments.get(deployment or "")) else ()
         start = Start(
-            name, spec, State.QUEUED, cache.now, deployment=deployment, owner=owner, deployment_id=id
+            name,
+            spec,
+            State.QUEUED,
+            cache.now,
+            deployment=deployment,
+            owner=owner,
+            deployment_id=id,
+            standby=standby,
         )
         return replace(start, request=self.given_request) if is_given else start

@@ -35,6 +35,7 @@ class Placing:
         suspects: Collection[str] = (),
         survivors: Mapping[int, str] = {},
         preempts: bool = True,
+        standby: bool = False,
     ) -> list[Assignment] | Reason:
         """A machine for every rank, or for none. It books nothing: the caller applies the starts.
 
@@ -47,7 +48,7 @@ class Placing:
             wish = wish._replace(
                 near=fleet.mask(survivors.values()) & (wish.version.holders | wish.version.incoming)
             )
-        for need in self._needs.ways_to_meet(wish, suspects, size > 1, preempts):
+        for need in self._needs.ways_to_meet(wish, suspects, size > 1, preempts and not standby):
             if size > 1:
                 needs = self._needs.of_ranks(need)
                 bits = {rank: fleet.mask([machine]) for rank, machine in survivors.items()}
