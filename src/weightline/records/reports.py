@@ -73,6 +73,7 @@ class Holding(Data):
     request: str = ""
     was_draining: bool = False
     """Earlier orders had begun its drain, and the present ones show that the catalog has lost that."""
+    ports: dict[str, int] = {}
 
     @property
     def is_reloading(self) -> bool:

@@ -305,6 +305,8 @@ class Start(Data, tag="start"):
     """It failed while queued, and is `stopping` until its prestarted process has gone. It needs format 5."""
     standby: bool = False
     """It has no requests and is in no list of endpoints, so it may be killed. It needs format 5."""
+    ports: dict[str, int] = {}
+    """Its server's further ports. If a leader of 0.8.0 drops them, the next one has them from a report."""
 
     @property
     def waits_from(self) -> float:

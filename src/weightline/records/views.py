@@ -167,6 +167,8 @@ class StartView(View):
     One in another site counts as true while that site cannot be asked.
     """
     keep_if_damaged: bool = False
+    ports: dict[str, int] = {}
+    """The further ports on the host of `endpoint`, by the name in its runtime's `{port.NAME}`."""
 
 
 class StartsBody(Body):

@@ -373,6 +373,7 @@ async def test_a_prestarted_process_ends_when_it_is_not_needed_or_does_not_come_
         ('on_load = { command = "load it" }', "as a list"),
         ('on_load = { command = ["x"], http = "/x" }', "either `http` or `command`"),
         ('on_load = { command = ["x"], json = {} }', "goes with `http`"),
+        ('env = { GRPC = "{port.grpc}" }', "needs {port} too"),
         ('on_load = { command = ["x", "{directory}"] }', "{directory} is not a placeholder"),
         ('on_detach = { command = ["x"] }', "needs `on_attach`"),
         ('on_load.command = ["x"]\ndaemon.stop = ["y"]', "container cannot be given"),

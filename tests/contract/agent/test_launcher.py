@@ -21,6 +21,7 @@ from weightline.agent.launcher import keeper_handle, runtimes, supervision
 from weightline.agent.launcher.gpus import parse_gpus
 from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched, ServerReady
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import Start, StartSpec, State
 
 DRAINER = """
 import os, signal, time
@@ -404,3 +405,17 @@ async def test_servers_that_the_last_release_launched_are_adopted(home, keeper):
         agent.servers.release_reads(serving)
         await agent.stop(serving)
         await agent.stop(pin)
+
+
+async def test_a_server_that_is_run_again_gets_the_ports_that_routers_know(home):
+    async with launcher(
+        home, {"r": shell("echo {port} {port.grpc} {port.metrics}.; exec sleep 600")}
+    ) as agent:
+        first = await agent.next(start := agent.launch("r"), ServerLaunched)
+        await agent.stop(start)
+        spec = StartSpec("m:1", 0, "r")
+        agent.prepare(Start("s-again", spec, State.RUNNING, 0.0, endpoint=first.endpoint, ports=first.ports))
+        assert (await agent.next("s-again", ServerLaunched)).ports == first.ports
+        while "." not in (said := await agent.output("s-again")):
+            await asyncio.sleep(0.01)
+        assert said == "{} {grpc} {metrics}.\n".format(first.endpoint.split(":")[1], **first.ports)

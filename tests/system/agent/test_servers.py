@@ -4,6 +4,7 @@ import json
 import sys
 import tempfile
 import urllib.request
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -18,6 +19,7 @@ from tests.support.clusters.local import (
     run_replicas,
     sha256_of_files,
 )
+from weightline.agent.launcher.ports import Port
 from weightline.client import State
 from weightline.common.config import AgentConfig, load
 from weightline.lab.addresses import is_listening
@@ -59,6 +61,14 @@ RUNTIMES = {
     "web": {
         "command": [sys.executable, "-m", "http.server", "-b", "{host}", "-d", "{model_dir}", "{port}"],
         "ready": {"http": "/notes.txt"},
+    },
+    "two-ports": {
+        "command": [
+            "sh",
+            "-c",
+            '"$0" -m http.server -b {host} {port.admin} & exec "$0" -m http.server -b {host} {port}',
+            sys.executable,
+        ],
     },
     "env": {
         "command": ["sh", "-c", 'env; echo "$0" ready; exec sleep 600', "{word}"],
@@ -140,6 +150,21 @@ def test_http_servers_get_ports_of_their_own_and_are_ready_when_they_answer(clus
     assert len({start.endpoint for start in starts}) == 3
     for start in starts:
         assert len(urllib.request.urlopen(f"http://{start.endpoint}/notes.txt").read()) == 100
+
+
+def test_further_ports_are_listed_and_stay_claimed_after_a_restart_of_the_agent(cluster, client, version):
+    client.scale("ported", version=version, replicas=2, runtime="two-ports")
+    listed = eventually(lambda: len(found := client.endpoints("ported")) == 2 and found)
+    further = {start.id: start.ports for start in listed}
+    assert len({port for s in listed for port in (s.ports["admin"], int(s.endpoint.split(":")[1]))}) == 4
+    restart_agent(cluster)
+    for start in listed:
+        eventually(partial(is_listening, f"127.0.0.1:{start.ports['admin']}"))
+        with pytest.raises(OSError, match="in use"):
+            Port(start.ports["admin"])
+    eventually(lambda: {start.id: start.ports for start in client.endpoints("ported")} == further)
+    client.delete_deployment("ported")
+    assert reaches(client, listed[0], State.STOPPED).ports == {}
 
 
 def test_a_server_gets_its_facts_and_params_as_text_and_no_secret(cluster, client, version):

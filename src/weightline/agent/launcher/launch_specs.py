@@ -32,6 +32,7 @@ from weightline.agent.launcher.runtimes import (
     CHECKSUMS,
     MIN_GRACE_S,
     OF_GROUPS,
+    PORT,
     WITH,
     Runtime,
 )
@@ -111,6 +112,7 @@ class Launched(Data):
     reading: Reading = Reading()
     starts_up_on_stdout: bool = False
     """A prestarted process has no rank, so it may print the text even if only rank 0 must."""
+    ports: dict[str, int] = {}
 
     @classmethod
     def decode(cls, record: bytes) -> "Launched":
@@ -143,6 +145,7 @@ class Allotment(NamedTuple):
     reading: Reading = Reading()
     kernels: tuple[str, ...] = ()
     """Those of KERNELS that it keeps in its cache folder."""
+    ports: Mapping[str, int] = {}
 
 
 class LaunchSpecBuilder:
@@ -245,6 +248,7 @@ class LaunchSpecBuilder:
             prestarted_at=time.monotonic() if runtime.prestart else None,
             reading=given.reading,
             starts_up_on_stdout=runtime.prestart and runtime.ready.stdout is not None,
+            ports=dict(given.ports),
         )
         if launched.starts_up_on_stdout:
             ready_text = runtime.ready.stdout
@@ -325,6 +329,7 @@ class LaunchSpecBuilder:
             "scratch_dir": SCRATCH,
             "cache_dir": seen_at.get("cache_dir"),
             "port": given.port,
+            **{PORT + key: number for key, number in given.ports.items()},
             HOOK_TOKEN: os.urandom(16).hex() if HOOK_TOKEN in runtime.placeholders else "",
             "host": given.listen,
             "gpus": len(start.gpus),

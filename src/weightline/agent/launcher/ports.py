@@ -5,7 +5,7 @@ import errno
 import random
 import socket
 from collections.abc import Container
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from itertools import chain, filterfalse
 from pathlib import Path
 from typing import NamedTuple
@@ -33,9 +33,10 @@ class Port:
             raise
 
     @classmethod
-    def of(cls, endpoint: str | None) -> "Port":
-        """A server that is run again keeps its endpoint."""
-        return cls(int(endpoint.rpartition(":")[2])) if endpoint else cls.choose()
+    def hold(cls, before: int | None, held: ExitStack) -> int:
+        """A server that is run again keeps the ports that routers know."""
+        held.callback((port := cls(before) if before else cls.choose()).release)
+        return port.number
 
     @classmethod
     def choose(cls, shunned: Container[int] = ()) -> "Port":

@@ -54,7 +54,7 @@ PLACEHOLDERS = (
     HOOK_TOKEN,
     *OF_GROUPS,
 )
-WITH = "with."
+WITH, PORT = "with.", "port."
 MIN_GRACE_S = 10.0
 ATTACH_TIMEOUT_S = 120.0
 _NEW_PLACEHOLDERS = {"cache_dir", "gpu_devices", "deployment", HOOK_TOKEN, *OF_GROUPS}
@@ -139,6 +139,8 @@ class Runtime(Config, kw_only=True):
                 raise ValueError("the program cannot be a param, or any client could choose what runs")
         if self.ready.http and not self.uses_port:
             raise ValueError("`ready.http` needs {port} in `command` or `env`")
+        if self.further_ports and not self.uses_port:
+            raise ValueError(f"{{{PORT}{self.further_ports[0]}}} is a further port, so it needs {{port}} too")
         for word in self._words():
             self._refuse_slips(word, PLACEHOLDERS)
         self._check_hooks()
@@ -187,7 +189,11 @@ class Runtime(Config, kw_only=True):
     @property
     def further_versions(self) -> tuple[str, ...]:
         """The names that a start must give under `with`."""
-        return tuple(sorted(name.removeprefix(WITH) for name in self.placeholders if name.startswith(WITH)))
+        return self._names_after(WITH)
+
+    @property
+    def further_ports(self) -> tuple[str, ...]:
+        return self._names_after(PORT)
 
     @property
     def params_in_scripts(self) -> set[str]:
@@ -233,6 +239,11 @@ class Runtime(Config, kw_only=True):
         definition = json.encode((self.command, self.params, self.env, *filter(None, later)), order="sorted")
         return hashlib.sha256(definition).hexdigest()[:12]
 
+    def _names_after(self, prefix: str) -> tuple[str, ...]:
+        return tuple(
+            sorted(name.removeprefix(prefix) for name in self.placeholders if name.startswith(prefix))
+        )
+
     def _commands(self) -> Iterator[tuple[Word, ...]]:
         yield from self._own_commands()
         yield from (tuple(hook.command) for hook in self.hooks.values() if hook.command)
@@ -276,13 +287,14 @@ class Runtime(Config, kw_only=True):
         is_code = re.search(r"""[\s"'(;]""", _LOOKS_LIKE_PLACEHOLDER.sub("", word))
         for match in _LOOKS_LIKE_PLACEHOLDER.finditer(word):
             name = match[0][1:-1]
-            if name in known or re.fullmatch(rf"{re.escape(WITH)}[\w.-]+", name):
+            if name in known or re.fullmatch(rf"({re.escape(WITH)}|{re.escape(PORT)})[\w.-]+", name):
                 continue
             meant = [each for each in known if _letters(each) == _letters(name)]
             if not is_code or (
                 meant and not name.isupper() and meant[0] not in (*OF_GROUPS, *HOOK_PLACEHOLDERS, HOOK_TOKEN)
             ):
-                fix = f"give it a default in `params`, or use one of {', '.join(placeholders)}, {WITH}NAME"
+                every = ", ".join((*placeholders, f"{WITH}NAME", f"{PORT}NAME"))
+                fix = f"give it a default in `params`, or use one of {every}"
                 fix = f"did you mean {{{meant[0]}}}?" if meant else fix
                 raise ValueError(f"{match[0]} is not a placeholder; {fix}")
 

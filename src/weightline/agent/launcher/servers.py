@@ -149,7 +149,9 @@ class Servers:
             start = replace(start, spec=start.spec.of_copy(notes.serves)) if notes.serves else start
             unconfirmed = not notes.has_served if notes.unconfirmed is None else notes.unconfirmed
             facts = *self._facts(launched), supervisor.trouble, unconfirmed
-            adoption = events.Adoption(start, *facts, supervisor.loads.found(), launched.reading)
+            adoption = events.Adoption(
+                start, *facts, supervisor.loads.found(), launched.reading, ports=launched.ports
+            )
             adopted.append(supervisor.with_wishes(adoption))
         trouble = daemon_not_stopped("its keeper has gone")
         adopted += [events.Adoption(each.start, None, inf, trouble=trouble) for each in self._orphans]
@@ -220,7 +222,9 @@ class Servers:
             else:
                 self._emit(events.ServerExited(start.name, self._failed_launch(start, error)))
         else:
-            self._emit(events.ServerLaunched(start.name, *self._facts(launched), launched.reading))
+            self._emit(
+                events.ServerLaunched(start.name, *self._facts(launched), launched.reading, launched.ports)
+            )
             if start.name in self._serverless:
                 self._tasks.create_task(self._offer_serverless(launched))
 
@@ -292,9 +296,9 @@ class Servers:
 
     def _hold_again(self, launched: Launched) -> ExitStack:
         held = ExitStack()
-        for number in filter(None, (launched.port, launched.head_port)):
+        for number in filter(None, (launched.port, launched.head_port, *launched.ports.values())):
             with suppress(OSError):
-                held.callback(ports.Port(number).release)
+                ports.Port.hold(number, held)
         self.gpus.hold(launched.start.name, self.gpus.as_busy(launched.devices, launched.by_bus), held)
         self._caches.hold_again(launched, held)
         return held
@@ -443,11 +447,11 @@ class Servers:
             if is_unfit or not all(has[key] for key in has.keys() & runtime.placeholders):
                 raise WeightlineError(Code.UNKNOWN_RUNTIME, f"the runtime {name} has just been changed")
             self.gpus.hold(start.name, devices := self.gpus.assign(start.gpus, self.gpus.busy), held)
-            if port := runtime.uses_port and ports.Port.of(start.endpoint):
-                held.callback(port.release)
+            before = int(start.endpoint.rpartition(":")[2]) if start.endpoint else None
+            number = ports.Port.hold(before, held) if runtime.uses_port else None
+            further = {key: ports.Port.hold(start.ports.get(key), held) for key in runtime.further_ports}
             log_bytes = 0 if name in PIN_RUNTIMES else self.logs.admit(start.name)
             logs = self.logs.files(start.name), log_bytes, self.logs.stale_files
-            number = port.number if port else None
             given = Allotment(
                 self._copies_of(start),
                 devices,
@@ -464,6 +468,7 @@ class Servers:
                 prepared.addresses.probe or self._config.host,
                 runtime.reading(self.can_hold_reads),
                 prepared.kernels,
+                further,
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
             if name in PIN_RUNTIMES:

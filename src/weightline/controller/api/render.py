@@ -27,6 +27,7 @@ from weightline.records.versions import Version
 from weightline.records.views import MachineState
 
 LIVE_STATES = tuple(state for state in State if state not in ENDED_STATES)
+_OF_ENDED: dict[str, object] = {"endpoint": None, "ports": {}, "progress": None}
 _UNDER_WAY = (State.QUEUED, State.PLACED)
 _SLOWEST_FIRST = (Phase.FETCHING, Phase.VERIFYING, *Phase)
 _News = tuple[Progress | None, Reason | None]
@@ -98,6 +99,7 @@ class Renderer:
             site=start.site or self.site,
             attachments=self.attached.of(start),
             launched_as=start.launched_as,
+            ports=start.ports,
             wanted_at=start.wanted_at,
             keep_if_damaged=start.spec.keep_if_damaged,
             next_version=start.next_version if start.reload else None,
@@ -140,7 +142,7 @@ class Renderer:
             owner=None,
             may_still_run=self._may_still_run(start) if start.state is State.LOST else UNSET,
             team=team_of(start, self._state.teams) or None,
-            **({"endpoint": None, "progress": None, "ended_at": start.ended_at} if start.ended_at else {}),
+            **({**_OF_ENDED, "ended_at": start.ended_at} if start.ended_at else {}),
         )
 
     def _news(self, start: Start) -> _News:

@@ -90,6 +90,7 @@ class Adoption(Data):
     attached: tuple[Attachment, ...] = ()
     is_draining: bool = False
     """These three are what NoteWishes has left."""
+    ports: dict[str, int] = {}
 
 
 class Booted(Data):
@@ -323,6 +324,7 @@ class ServerLaunched(Data):
     runtime_digest: str | None = None
     cache_dir: str | None = None
     reading: Reading = Reading()
+    ports: dict[str, int] = {}
 
 
 class ReadsWaiting(Data):

@@ -114,7 +114,7 @@ class Holdings:
             hold.restart = restarts.Restart() if restarts.may_run_again(server.start) else None
             self.holds[server.start.name] = hold
             facts = server.endpoint, server.ready_timeout_s, server.runtime_digest, server.cache_dir
-            self.launched(ServerLaunched(server.start.name, *facts, server.reading), now)
+            self.launched(ServerLaunched(server.start.name, *facts, server.reading, server.ports), now)
             self.loads.adopt(hold, server.loads)
 
     def obey(self, orders: Orders) -> None:
@@ -269,7 +269,7 @@ class Holdings:
 
     def launched(self, event: ServerLaunched, now: float) -> None:
         hold = self.holds[event.start_id]
-        hold.endpoint, hold.ready_timeout_s = event.endpoint, event.ready_timeout_s
+        hold.endpoint, hold.ports, hold.ready_timeout_s = event.endpoint, event.ports, event.ready_timeout_s
         hold.runtime_digest, hold.cache_dir = event.runtime_digest, event.cache_dir
         hold.deadline, hold.reading = now + event.ready_timeout_s, event.reading
         self.loads.review(hold)
@@ -383,6 +383,7 @@ class Holdings:
                 or (_IN_LINE if hold.is_in_line else None),
                 start.deployment,
                 start.owner,
+                ports=hold.ports if alive else {},
                 cache_dir=hold.cache_dir,
                 runtime_digest=hold.runtime_digest,
                 unchecked=hold.unchecked,

@@ -62,6 +62,7 @@ class Hold:
     """It lost its lock where routers would still have reached it."""
     unchecked: bool = False
     endpoint: str | None = None
+    ports: dict[str, int] = field(default_factory=dict)
     meeting: Meeting | None = None
     reason: Reason | None = None
     trouble: Reason | None = None

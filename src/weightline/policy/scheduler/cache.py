@@ -107,7 +107,9 @@ class SchedulerCache:
             state, reason = State.FAILED, start.failure
         elif state is State.STOPPED:
             reason = reason or start.preemption
-        ended = replace(start, state=state, reason=reason, endpoint=None, stop_at=None, ended_at=self.now)
+        ended = replace(
+            start, state=state, reason=reason, endpoint=None, ports={}, stop_at=None, ended_at=self.now
+        )
         if start.name in self.state.starts:
             self.write(Deletion(Start, start.name))
         self.write(EndedStart(start.name, ended))

@@ -39,8 +39,9 @@ class Health:
         holdings = {(held.start_id, held.attempt): held for held in report.holdings} if report else {}
         for start in [s for s in cache.state.starts_on[machine.name].values() if s.state in _SERVING]:
             name, held = start.name, holdings.get((start.name, start.attempt))
-            if held and held.endpoint not in (None, start.endpoint) and held.phase is Phase.READY:
-                cache.write(replace(start, endpoint=held.endpoint))
+            is_open = held and held.endpoint and held.phase is Phase.READY
+            if held and is_open and (held.endpoint, held.ports) != (start.endpoint, start.ports):
+                cache.write(replace(start, endpoint=held.endpoint, ports=held.ports))
             (self.unchecked.add if held and held.unchecked else self.unchecked.discard)(name)
             if start.member and (name in self.unchecked) != (start.member.group in self.unchecked):
                 self._sum_up(start)

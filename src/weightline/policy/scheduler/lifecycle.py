@@ -188,6 +188,7 @@ class Lifecycle:
                 start,
                 state=State.RUNNING,
                 endpoint=holding.endpoint,
+                ports=holding.ports,
                 cache_dir=holding.cache_dir,
                 model_dir=holding.model_dir,
                 running_at=self._cache.now,

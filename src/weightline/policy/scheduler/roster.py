@@ -112,6 +112,7 @@ def _summary(replica: Start, members: Sequence[Start]) -> Start:
         state=first.state,
         attempt=max(1, 1 + sum(each.attempt - 1 for each in members)),
         endpoint=first.endpoint,
+        ports=first.ports,
         model_dir=group.seats[0].model_dir,
         cache_dir=first.cache_dir,
         reason=next(reasons, None),

@@ -30,6 +30,7 @@ def skipped_form(start: Start, view: StartView) -> StartView | None:
             view,
             state=state,
             endpoint=None,
+            ports={},
             reason=_PASSED if state is State.RUNNING else None,
             running_at=None if state is State.PLACED else view.running_at,
             ended_at=None,
@@ -43,7 +44,7 @@ def where_it_was_stopped(start: Start, view: StartView) -> StartView:
     known = _decode_view(start.shown) if start.shown else None
     if known and _place(known) == _place(view):
         return view
-    view = replace(view, endpoint=None, model_dir=None, cache_dir=None)
+    view = replace(view, endpoint=None, ports={}, model_dir=None, cache_dir=None)
     if known is None:
         return replace(view, machine=None, attempt=0, gpus=(), members=())
     members = tuple(replace(member, state=view.state) for member in known.members)

@@ -391,6 +391,15 @@ def test_a_running_start_follows_its_machine_to_a_new_address():
     assert fleet.latest(start).endpoint == "10.0.0.2:80"
 
 
+def test_further_ports_that_a_record_lacks_are_taken_from_the_next_report():
+    fleet = deployed(1, 1)
+    (start,) = fleet.running()
+    for ports in {}, {"grpc": 81}:
+        fleet.report(start.machine, replace(holding(start, Phase.READY), endpoint="10.0.0.2:80", ports=ports))
+        fleet.commit()
+        assert fleet.latest(start).ports == ports
+
+
 def test_a_wide_replica_is_not_passed_for_ever_by_small_starts():
     fleet, rng = Fleet(4, gpus=8), Random(1)
     fleet.publish("big:1", "small:1")
