@@ -1,13 +1,13 @@
 # A purge that was refused took effect
 
-**Found by.** The fault suite for sites, with seed 1, in one of six runs on commits since 0.8.0. That run was of `b7f90156`.
+**Found by** the fault suite for sites, with seed 1, in one of seven runs. That run's record was not kept. The suite with more purges and only restores, cuts and power cuts showed it again in one of two runs.
 
-**How it showed.** `model:8` was purged in three sites, although the client had got a final refusal for each call to purge it. The version had been retired. The run's final refusals of purges
-were one each of `site_unreachable`, `unknown_version` and `version_in_use`.
+**How it showed.** A purge that began 0.1 s into a restore of its site was refused with `unknown_version`, and the version was purged in every site.
 
-**Cause.** Unknown, since the test deleted the record. A guess is that a first try committed the purge and was answered with 503, and that the client's own retry then got the refusal.
-Whether 0.8.0 does the same is not known either.
+**Cause.** The purge was committed and told to the other sites. The restore then replaced the catalog with one from before the version's save, and the call's next step looked the version up.
+The first guess, that the client's retry met the restored catalog, was not what happened, but can happen too. Both are one kind: a restore loses a write's key, while retiring, purging, revoking and servers outlast it. The code of 0.8.0 has both.
 
-**Fix.** None. The test now keeps the record after a violation.
+**Fix.** A write that spans a restore gets no final refusal, whatever the call. Within one try the answer is 503, and the client's retry usually succeeds. A retry says in `Weightline-Retry` how long ago the first try was sent, which needs no agreement of clocks.
+If a restore lies in that time and the retry is refused, the cause is `outcome_unknown`. Clients of 0.8.0 send no such header, so only the first half protects them.
 
-**Test.** `test_no_promise_about_versions_breaks_under_faults_on_whole_sites`, which shows it only by chance.
+**Tests.** `tests/contract/api/test_refusals_after_restores.py`. Three of its five cases fail without the fix, and two are controls.

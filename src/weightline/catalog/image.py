@@ -1,6 +1,7 @@
 """The catalog's live records in memory, fed by a watch that is checked for gaps."""
 
 import asyncio
+import time
 from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import aclosing
 from typing import Any
@@ -21,6 +22,8 @@ class CatalogImage:
         self.state = CatalogState()
         self.revision = 0
         self.generation = 0
+        self.restored_at = 0.0
+        """The time of day at which this generation replaced another. Its number tells when it was ordered."""
         self.format = CATALOG_FORMAT
         self.cluster = ""
         self.predecessors: frozenset[str] = frozenset()
@@ -111,6 +114,8 @@ class CatalogImage:
             async for part in slices(changes):
                 first += map(self.state.apply, part)
             changes = []
+        if header.generation != self.generation:
+            self.restored_at = time.time() if self.generation else header.generation
         self.revision, self.generation = revision, header.generation
         self._note(header)
         self.fence = codec.decode_fence(fence) if fence else None

@@ -10,7 +10,7 @@ import ssl
 import threading
 import time
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http.client import HTTPException, HTTPResponse
 from queue import Empty, SimpleQueue
 from urllib.parse import quote
@@ -23,8 +23,8 @@ from weightline.net import lookup
 from weightline.net.pki.identity import KEY_EXCHANGE
 from weightline.records.anywhere import RECALLING_SHARES, SITE_UNREACHABLE
 from weightline.records.keys import OUT_OF_TIME
-from weightline.records.reasons import PASSING, Code, WeightlineError
-from weightline.records.views import LATE_HEADER, Failure
+from weightline.records.reasons import OUTCOME_UNKNOWN, PASSING, Code, WeightlineError
+from weightline.records.views import LATE_HEADER, RETRY_HEADER, Failure
 
 HEDGE_S = 0.7
 """When a call is also sent to the next controller.
@@ -248,7 +248,7 @@ class _Race:
                     return attempt
                 if (advice := self._call.instead_of_retrying) and attempt.may_have_acted:
                     message = f"{attempt.error}; the outcome is unknown, so {advice}"
-                    raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "outcome_unknown")
+                    raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, OUTCOME_UNKNOWN)
                 self._failed(attempt, attempt.error)
         finally:
             for attempt in self._running:
@@ -267,7 +267,10 @@ class _Race:
         if (wait_s := max(self._next_at, self._free_at[controller]) - now) > 0:
             return wait_s
         del self._free_at[controller]
-        self._running.append(Attempt(controller, self._call, self._finished))
+        call = self._call
+        if call.method != "GET" and (first := next((a for a in self._attempts if a.may_have_acted), None)):
+            call = replace(call, headers={**call.headers, RETRY_HEADER: f"{(now - first.began) * 1000:.0f}"})
+        self._running.append(Attempt(controller, call, self._finished))
         self._attempts.append(self._running[-1])
         if 2 * len(self._running) > len(self._order):
             # A silent majority means that all are busy, and more copies would make it worse.
@@ -280,8 +283,11 @@ class _Race:
         if error.reason.code is Code.INTERNAL and self._hedge_s >= self._call.timeout_s:
             # The caller allows no second copy, and this one may have done part of its work.
             return True
-        # A key whose time is over fares no better at another controller.
-        return error.reason.code not in PASSING + _LOCAL or error.reason.cause == OUT_OF_TIME
+        # With these causes, another controller would say the same.
+        return error.reason.code not in PASSING + _LOCAL or error.reason.cause in (
+            OUT_OF_TIME,
+            OUTCOME_UNKNOWN,
+        )
 
     def _won(self, winner: Attempt) -> None:
         winner.controller.note_answer(winner.delay_s)

@@ -447,6 +447,8 @@ class VerifyBody(Body):
 
 LATE_HEADER = "Weightline-Late"
 """In a call, it lets a long reply begin early. In a reply, it says that the body has the real status."""
+RETRY_HEADER = "Weightline-Retry"
+"""On a write: the whole milliseconds since an earlier try of it was sent, whose outcome is unknown."""
 PUBLISHING_HEADER = "Weightline-Publishing"
 """On a publisher's first call. It uploads to the origin by itself, so a drill must refuse it before that."""
 ORIGIN = "(origin)"

@@ -349,6 +349,9 @@ class SharedNames:
         if version := state.versions.get(name):
             # What this site has retired or purged with no ruling holds only for itself.
             found = Finding(Claim.of(await with_files(self._catalog, version)))
+            if version.purged and sender.guest and name not in state.rulings:
+                # A cluster outside the fleet may have deleted its files, and a guest cannot see that.
+                found = at_origin if (at_origin := await self._ask_origin(name)).purged else found
         elif search.beyond and not self.is_guest and could_exist(name):
             found = await (self._find_surely if sender.guest else self._ask_origin)(name)
         else:

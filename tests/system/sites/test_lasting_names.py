@@ -120,3 +120,19 @@ def test_a_name_takes_no_other_bytes_in_a_site_that_never_met_its_saver_while_th
         there.remove_site("s0")
         there.publish("m:2", other, warm=0)
         assert refusal_of(there.publish, "m:1", other, warm=0).code is Code.VERSION_CONFLICT
+
+
+def test_a_guest_finds_purged_what_a_removed_site_has_saved_and_deleted(up, tmp_path):
+    lab = up(
+        sites=[{"name": "s0"}, {"name": "s1"}, {"name": "rented", "guest": True}], machines=1, controllers=1
+    )
+    await_catching_up(lab, SITES[:2])
+    with lab.client("s0") as trusted, lab.client("s1") as removed, lab.client("rented") as guest:
+        removed.remove_site("s1")
+        await_state(lab, "s0", "s1", None)
+        await_state(lab, "rented", "s1", None)
+        removed.publish("m:1", write_model(tmp_path, SIZES, 0), warm=0, allow_guest=["rented"])
+        removed.retire("m:1")
+        assert removed.purge("m:1").freed_bytes
+        assert trusted.get_version("m:1").purged
+        assert guest.get_version("m:1").purged

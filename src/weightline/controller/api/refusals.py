@@ -1,7 +1,8 @@
 """Refusals that a controller makes by itself, before the leader has seen the call."""
 
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+import time
+from collections.abc import AsyncIterator, Iterator, Mapping
+from contextlib import asynccontextmanager, contextmanager
 
 from blake3 import blake3
 from msgspec import msgpack
@@ -10,8 +11,9 @@ from weightline.controller.api.context import Api
 from weightline.controller.leader.history import ONCE_KEY_PREFIX
 from weightline.records.commands import StopStarts
 from weightline.records.keys import OUT_OF_TIME
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import OUTCOME_UNKNOWN, Code, WeightlineError
 from weightline.records.starts import RefusedCall, Request
+from weightline.records.views import RETRY_HEADER
 
 _NOT_FINAL = (Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE, Code.OVERLOADED)
 
@@ -42,6 +44,27 @@ async def refuse_if_used(api: Api, key: str | None) -> None:
     """For a step that a call takes before its command, and that a late copy of it must not take."""
     if key is not None and await api.core.catalog.read(Request, [ONCE_KEY_PREFIX + key]):
         raise WeightlineError(Code.KEY_CONFLICT, "this key was already used; choose a new key")
+
+
+@contextmanager
+def unsure_after_restore(api: Api, headers: Mapping[str, str]) -> Iterator[None]:
+    """Surrounds a write. A restore loses its key but may keep its effect, so no refusal is sure after one."""
+    since_ms = headers.get(RETRY_HEADER, "")[:12]
+    first_tried_at = time.time() - (int(since_ms) / 1000 if since_ms.isdecimal() else 0)
+    generation = api.core.catalog.generation
+    try:
+        yield
+    except WeightlineError as error:
+        catalog = api.core.catalog
+        spans_one = (
+            catalog.restored_at >= first_tried_at if since_ms else 0 < generation != catalog.generation
+        )
+        if error.reason.code in _NOT_FINAL or not spans_one:
+            raise
+        message = f"the catalog was restored during this call, so it may have had its effect ({error})"
+        # A retry may well succeed. If that is refused too, further ones learn no more.
+        cause = OUTCOME_UNKNOWN if since_ms else None
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, cause) from None
 
 
 def partly_done(done: str, error: WeightlineError) -> WeightlineError:

@@ -50,6 +50,7 @@ from weightline.controller.api.inputs import ALL_SITES, check_conditions, read_a
 from weightline.controller.api.late import LateReply
 from weightline.controller.api.openapi import describe
 from weightline.controller.api.principals import forwarded_by, token_of
+from weightline.controller.api.refusals import unsure_after_restore
 from weightline.controller.api.replies import UnreadReplies
 from weightline.controller.api.routes import ACCEPTED_TOKENS, Lane, Route, Routes
 from weightline.controller.api.version_lists import serve_lists
@@ -336,7 +337,12 @@ class _Front:
                         arguments["backlog"] = backlog
                     if route.lane in _UNTIMED:
                         deadline.reschedule(None)
-                    reply = await self._handle(route, principal, arguments, backlog)
+                    with (
+                        unsure_after_restore(self._api, request.headers)
+                        if "key" in route.takes
+                        else nullcontext()
+                    ):
+                        reply = await self._handle(route, principal, arguments, backlog)
         except TimeoutError:
             raise WeightlineError.of(_LATE) from None
         return reply if isinstance(reply, web.StreamResponse) else _json(reply)

@@ -22,7 +22,7 @@ from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.teams import Team
-from weightline.records.views import PUBLISHING_HEADER
+from weightline.records.views import PUBLISHING_HEADER, RETRY_HEADER
 from weightline.sites.forwarded_calls import PULL, HttpCall, Piece, Pull
 
 PULL_TIMEOUT_S = HOLD_S + 3.0
@@ -37,6 +37,7 @@ _CALL_HEADERS = (
     "Host",
     "Accept",
     PUBLISHING_HEADER,
+    RETRY_HEADER,
 )
 _REPLY_HEADERS = ("ETag", "Retry-After", "Last-Event-ID", "Cache-Control", "X-Accel-Buffering")
 """A guest must not set cookies or serve pages under this site's name."""
