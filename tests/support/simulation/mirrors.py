@@ -4,6 +4,7 @@ The judge reads the two stores' objects, and uses none of the product's code for
 """
 
 import asyncio
+import logging
 import math
 import random
 import tempfile
@@ -20,6 +21,9 @@ from tests.support.simulation.world import play
 from weightline.controller.api import mirrors as calls
 from weightline.controller.leader import scrub
 from weightline.origin import layout
+from weightline.origin.bucket import Bucket
+from weightline.publish import abandoned
+from weightline.publish.sources import bucket_requests
 from weightline.records.mirrors import MirrorBody
 from weightline.records.views import FileView
 
@@ -39,6 +43,9 @@ class WithMirror(SharedNames):
         """The keys that publishers wrote to the mirror, perhaps for a version that was then refused."""
         self.round = 0
         random.seed(seed)
+        # With no keys, a real client of the mirror's URL would ask the cloud's metadata address.
+        abandoned.list_uploads = lambda *_: asyncio.sleep(0, [])
+        Bucket._connect = bucket_requests._request = _leave_the_simulation
 
     def _booted(self, controller: Any) -> None:
         core = controller.core
@@ -180,6 +187,11 @@ class WithMirror(SharedNames):
             self.mirror.objects[key] = self.store.objects[key]
             self.uploaded.add(key)
         return file
+
+
+def _leave_the_simulation(*_: object) -> None:
+    logging.getLogger("weightline").error("a real client of a store is used")
+    raise AssertionError
 
 
 def _has(store: MemoryStore, hashed: str) -> bool:

@@ -335,7 +335,7 @@ class Audit:
             self._changed_files = set()
             self._due.update(await self._having(changed))
         due, self._due = self._due, set()
-        for name in due:
+        for name in sorted(due):
             before = self._catalog.state.versions.get(name)
             damage = await self._try(name)
             if damage is None:
@@ -383,7 +383,7 @@ class Audit:
 
     async def _go_round(self) -> None:
         await asyncio.sleep(ROUND_PAUSE_S)
-        names = list({*self._cached(), *self._broken, *self._uncached(UNCACHED_A_ROUND)})
+        names = sorted({*self._cached(), *self._broken, *self._uncached(UNCACHED_A_ROUND)})
         # In a random order, so that changes of leader do not keep the last ones from their turn.
         for name in random.sample(names, len(names)):
             if not self._leads():
