@@ -1,8 +1,8 @@
 """How many GPUs each team uses, and how many more replicas its quota lets in.
 
-A start counts from its booking to its end, unless it is preemptible. A deployment is *granted* each replica
-that it gets, and keeps the grant until its count falls. It runs as if its count were what it is or can be
-granted. So the quota is asked only when something grows, and never for a roll or a replacement.
+A start counts from its booking to its end, unless it is preemptible or stands by. A deployment is *granted*
+each replica that it gets, and keeps the grant until its count falls. It runs as if its count were what it is
+or can be granted. So the quota is asked only when something grows, and never for a roll or a replacement.
 
 After a restore, a team grows only as far as it could if all GPUs that are still `uncounted` were its own.
 """
@@ -46,7 +46,8 @@ class Quotas:
         self._stale: dict[str, None] = {}
 
     def start_changed(self, old: Start | None, new: Start | None) -> None:
-        if not (old and new and old.spec == new.spec and old.deployment == new.deployment):
+        is_alike = old and new and old.spec == new.spec and old.standby == new.standby
+        if not (is_alike and old and new and old.deployment == new.deployment):
             for start, sign in (old, -1), (new, 1):
                 if start and start.owner:
                     for team in owners_of(start.spec, self._teams):
@@ -72,7 +73,7 @@ class Quotas:
             self.deployment_changed(name)
 
     def _count(self, start: Start, team: str, sign: int) -> None:
-        if (team or start.deployment) and not start.group:
+        if (team or start.deployment) and not (start.group or start.standby):
             account = Account(team, start.deployment or "", start.spec.preemptible)
             charge = sign * (start.spec.charged_gpus - sum(start.spec.claims.values()))
             for claim, count in start.spec.claims.items():

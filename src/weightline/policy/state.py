@@ -338,7 +338,7 @@ class CatalogState:
             for booking in self.fellows(start)
             for other in self.starts_on.get(booking.machine or "", {}).values()
             if other.awaited_gpus
-            and booking.spec.gives_way_to(other.spec)
+            and booking.gives_way_to(other)
             and not set(other.awaited_gpus).isdisjoint(booking.booked_gpus)
         ]
 

@@ -38,6 +38,7 @@ LEFTOVER_CAUSES = ("processes_remain", UNKILLABLE, DAEMON_NOT_STOPPED)
 """The causes in a start's reason while its server has ended, and what is left of it holds the GPUs."""
 PREEMPTED = "preempted"
 PREEMPTING = Reason(Code.NO_CAPACITY, "preemptible starts have yet to leave its GPUs", "preempting")
+BEHIND_STANDBYS = Reason(Code.NO_DISK_SPACE, "standby replicas have yet to give up their copies", "standbys")
 RELOADING = Reason(Code.NOT_READY, "its server is moving to another release", "reloading")
 ENDED_STATES = frozenset({State.STOPPED, State.FAILED, State.LOST, State.REFUSED})
 MAX_MEMBERS = 64
@@ -335,6 +336,14 @@ class Start(Data, tag="start"):
         return not (belongs or self.reason or is_changing) and self.stop_at is None
 
     @property
+    def is_dispensable(self) -> bool:
+        """Whether it is a standby whose GPUs and copies count as free. One that will not die holds them."""
+        return self.standby and not (self.reason and self.reason.cause in LEFTOVER_CAUSES)
+
+    def gives_way_to(self, other: "Start") -> bool:
+        return not other.standby and (self.standby or self.spec.gives_way_to(other.spec))
+
+    @property
     def booked_gpus(self) -> tuple[int, ...]:
         return self.gpus or self.awaited_gpus
 
@@ -352,7 +361,8 @@ class Start(Data, tag="start"):
     def preemption(self) -> Reason | None:
         if self.yields_to is None:
             return None
-        return Reason(Code.NO_CAPACITY, f"it gives way to {self.yields_to}, of a higher priority", PREEMPTED)
+        why = "since it only stands by" if self.standby else "of a higher priority"
+        return Reason(Code.NO_CAPACITY, f"it gives way to {self.yields_to}, {why}", PREEMPTED)
 
     def serves_an_outside_server(self, default_runtime: str | None) -> bool:
         """We cannot stop such a server, so only the start's owner knows when its copy may be evicted."""

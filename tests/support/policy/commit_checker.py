@@ -1,6 +1,6 @@
 """The invariants that every commit must keep, whichever test drives the scheduler."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Change
@@ -39,8 +39,17 @@ class CommitChecker:
         for machine, starts in self.state.starts_on.items():
             gpus = [gpu for start in starts.values() for gpu in start.gpus]
             assert len(gpus) == len(set(gpus)), f"a GPU of {machine} is booked twice"
+            self.check_giving_way(starts.values())
         for name in {*self.state.members, *(each.name for each in changes if getattr(each, "group", None))}:
             self.check_group(name, self.state.starts.get(name), self.state.members.get(name, {}))
+
+    def check_giving_way(self, starts: Collection[Start]) -> None:
+        """A standby awaits no GPUs, and is stopped by the commit in which another start awaits its own."""
+        awaited = {gpu for start in starts for gpu in start.awaited_gpus}
+        for standby in (start for start in starts if start.standby):
+            assert not standby.awaited_gpus, f"the standby {standby.name} waits for others' GPUs"
+            is_killed = standby.state is State.STOPPING and standby.stop_at is None
+            assert is_killed or awaited.isdisjoint(standby.gpus), f"a start waits behind {standby.name}"
 
     def check_group(self, name: str, replica: Start | None, members: dict[int, Start]) -> None:
         assert members, f"{name} has outlived its members"
@@ -71,6 +80,8 @@ class CommitChecker:
     def check_start(self, old: Start | None, new: Start) -> None:
         assert new.name not in self.ended, f"{new.name} came back from its end"
         assert not old or _ORDER.index(new.state) >= _ORDER.index(old.state), f"{new.name} went backwards"
+        if old and old.standby and not new.standby:
+            assert not old.yields_to and old.state is not State.STOPPING, f"{new.name} was to give way"
         assert new.has_turn or not new.is_loading, f"{new.name} loads out of turn"
         is_offered = new.state is State.RUNNING and new.reason is None
         assert not (is_offered and new.has_turn), f"{new.name} is offered during its turn to reload"

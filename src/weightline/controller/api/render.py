@@ -217,7 +217,7 @@ class Renderer:
         if machine.spec.kubernetes:
             free_gpus = machine.node.gpus if machine.node else 0
             gpus = max(gpus, free_gpus)
-        taken = len({gpu for start in starts.values() for gpu in start.gpus or start.awaited_gpus})
+        taken = len({gpu for each in starts.values() if not each.is_dispensable for gpu in each.booked_gpus})
         if machine.spec.kubernetes:
             taken += sum(start.spec.gpus or 0 for start in starts.values() if start.owner)
         return views.MachineView(

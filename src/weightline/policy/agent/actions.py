@@ -414,7 +414,7 @@ class StopServer(Data):
 
 
 class KillServer(Data):
-    """Follows StopServer if the server cannot be given its whole `stop_grace`."""
+    """Follows StopServer for a standby, or if the server cannot be given its whole `stop_grace`."""
 
     start_id: str
 

@@ -15,6 +15,7 @@ from weightline.policy.agent import restarts
 from weightline.policy.agent.actions import (
     ActionQueue,
     DiscardServer,
+    KillServer,
     Launch,
     PrepareLaunch,
     PrepareServer,
@@ -63,6 +64,7 @@ class Holdings:
         self.loads = Loads(self.holds, actions_due, self.give_up)
         self.prestarts = Prestarts(self.holds, actions_due)
         self.orders_age_s = 0.0
+        self.has_standbys = False
         self._orders: Orders | None = None
         self._actions_due = actions_due
         self._ordered: dict[str, Start] = {}
@@ -119,6 +121,7 @@ class Holdings:
 
     def obey(self, orders: Orders) -> None:
         self._ordered = {start.name: start for start in orders.starts}
+        self.has_standbys = any(start.is_dispensable for start in orders.starts)
         self._lost = set(orders.machine.lost) - orders.machine.reprieves.keys()
         restored, self._generation = self._generation not in (0, orders.generation), orders.generation
         self.orders_age_s, self._orders = 0.0, orders
@@ -406,6 +409,8 @@ class Holdings:
         drained = ordered and ordered.state is State.STOPPING and ordered.stop_at is None
         if drained or hold.start.name in self._lost:
             self._stop(hold, None)
+            if ordered and ordered.standby:
+                self._actions_due.add(KillServer(hold.start.name))
         elif damaged:
             self._distrust(hold, damaged, ordered)
         elif hold.phase is Phase.STARTING and min(now, hold.held_since) >= hold.deadline:

@@ -43,6 +43,7 @@ from weightline.records.orders import Orders
 from weightline.records.pods import AWAITS_REPAIR
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
+from weightline.records.starts import BEHIND_STANDBYS
 from weightline.records.units import format_bytes
 from weightline.records.versions import Archived, named_in
 
@@ -532,6 +533,12 @@ class Store:
         # Orders can overtake the guidance that releases a kept copy. That guidance names the fetch.
         may_be_stale = needs.wants.protect and group.keys().isdisjoint(needs.wants.fetch)
         if urgent and may_be_stale and now < attempts[0].awaited_since + GUIDANCE_WAIT_S:
+            return
+        if needs.has_standbys and first in needs.awaited:
+            for version, attempt in group.items():
+                self._held_up[version] = CopyWork(
+                    version, Phase.WAITING, 0, attempt.manifest.bytes, reason=BEHIND_STANDBYS
+                )
             return
         is_owed = any(each.version == first for each in self.in_memory.lost)
         if is_owed and not urgent and first not in self.last_copies.lost():

@@ -30,6 +30,7 @@ from weightline.policy.planner.placement.queue import Queue
 from weightline.policy.planner.placement.reserving import Reserving
 from weightline.policy.planner.placement.soonest import ChooserFactory, SoonestReady
 from weightline.policy.planner.placement.spare_room import SpareRoom, Wish
+from weightline.policy.planner.placement.standing_by import StandingBy
 from weightline.policy.planner.placement.yielding import Yielding
 from weightline.policy.planner.settings import Feature, PlannerSettings
 from weightline.policy.planner.steering import Steering
@@ -93,6 +94,11 @@ class Planner:
         self.place = placing.place
         self.place_replica = placing.place_replica
         self.place_alike = placing.place_alike
+
+        standing_by = StandingBy(warmer, needs, placing, self.queue)
+        self.place_standby = standing_by.place
+        self.has_standby_on = standing_by.has_one_on
+        self.could_activate = standing_by.could_activate
 
         moving = self._moving = Moving(fleet, needs, self._placer)
         self.place_again = moving.place_again
@@ -206,21 +212,26 @@ class Planner:
                 for each in (old, new)
             )
             self._given(before, after, now)
-        if old and new and _has_only_moved_on(old, new):
+        has_new_role = ((old and old.standby) or (new and new.standby)) and self._standby_changed(
+            old, new, now
+        )
+        if old and new and not has_new_role and _has_only_moved_on(old, new):
             if self._fleet.by_name[new.machine or ""].fetches:
                 index.set_start(old, new, now, True)
             return
-        if new and old is None and not (index.leading or new.rank) and now - new.created_at < _NEWS_S:
+        is_news = new and old is None and now - new.created_at < _NEWS_S
+        if new and is_news and not (index.leading or new.rank or new.standby):
             self.requested(new.spec, 1, now)
         stays = (
             old
             and new
+            and not has_new_role
             and (old.machine, old.booked_gpus, old.spec) == (new.machine, new.booked_gpus, new.spec)
         )
         for start in old, new:
             if start and (start.spec.preemptible or start.awaited_gpus):
                 self._yielding.start_changed(start)
-        if old and old.machine and old.gpus and not stays:
+        if old and old.machine and old.gpus and not (stays or old.is_dispensable):
             self._reserving.gpus_freed(self._fleet.host(old.machine))
         if not stays or (
             old and new and (State.STOPPING in (old.state, new.state) or old.reason != new.reason)
@@ -233,7 +244,7 @@ class Planner:
                 self._histories.record_end(index.version(name), now)
             return
         host = self._fleet.host(new.machine)
-        if index.leading and self.queue.reserving:
+        if index.leading and self.queue.reserving and not new.standby:
             self.queue.booked(new, host.name)
         for version in map(index.version, new.spec.versions) if index.leading else ():
             begun = version in host.held or version in host.fetches
@@ -243,6 +254,15 @@ class Planner:
         index.set_start(old, new, now, False)
         if host.fetches and self._fleet.awaited & host.bit:
             self._warmer.make_way(host, now)
+
+    def _standby_changed(self, old: Start | None, new: Start | None, now: float) -> bool:
+        """Says whether its GPUs have ceased or begun to count as free. An activation counts as demand."""
+        for start in old, new:
+            if start and start.machine:
+                self._index.review_standbys(self._fleet.host(start.machine))
+        if old and new and not (new.standby or new.rank):
+            self.requested(new.spec.whole, 1, now)
+        return bool(old and new and old.is_dispensable != new.is_dispensable)
 
     def heard(self, report: Report, now: float) -> None:
         self._index.hear(report, now)

@@ -59,6 +59,8 @@ class Load:
                 self._remote.add(claimant_of(remote.start), sign)
 
     def _changed(self, old: Start | None, new: Start | None) -> None:
+        """Standbys take nobody's share. The planner bounds how many a machine has."""
+        old, new = (None if old and old.standby else old), (None if new and new.standby else new)
         if old and old.state is _QUEUED and not old.group:
             self._queued.add(self._holders.pop(old.name), -1)
         if new and new.state is _QUEUED and not new.group:

@@ -6,6 +6,9 @@
 3. Once all of the winner's copies are pinned and all its losers are drained, the losers are stopped.
 4. When their processes have gone, the awaited GPUs become the winner's `gpus`, and it can be placed.
 
+A standby gives way to every other start, and skips 2 and 3: it stops in the commit that books the winner.
+It also stops once its agent says that a start lacks the disk room which standbys' copies take.
+
 Each step is read from the records, so a new leader carries on. Only the drains' timers begin again.
 """
 
@@ -24,7 +27,7 @@ from weightline.policy.telemetry import holding_of, work_for
 from weightline.records.deployments import RollLimits
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
-from weightline.records.starts import PREEMPTED, UNKILLABLE, Start, State
+from weightline.records.starts import BEHIND_STANDBYS, PREEMPTED, UNKILLABLE, Start, State
 
 LEAD_S = 0.5
 """A drain begins this much early, since winners are looked at only so often."""
@@ -38,7 +41,7 @@ _OUTRANKED = "the GPUs that it awaited are no longer to be had"
 
 def drain_s(state: CatalogState, loser: Start) -> float:
     deployment = state.deployments.get(loser.deployment or "")
-    return (deployment.limits if deployment else RollLimits()).drain_s
+    return 0.0 if loser.standby else (deployment.limits if deployment else RollLimits()).drain_s
 
 
 def longest_drain_s(state: CatalogState, start: Start) -> float:
@@ -79,8 +82,22 @@ class Preemptions:
         self._draining_since.clear()
 
     def review(self, machine: str) -> None:
+        report = self._cache.reports.get(machine)
+        for work in report.work if report else ():
+            if work.reason == BEHIND_STANDBYS:
+                self._free_disk_room(machine, work.version)
         if machine in self._involved:
             self._due[machine] = None
+
+    def _free_disk_room(self, machine: str, version: str) -> None:
+        """All its standbys go together, so that the start waits for only one exit."""
+        live = self._state.starts_on[machine]
+        waiting = (each for each in live.values() if version in each.spec.versions)
+        winner = next((each.replica_id for each in waiting), version)
+        for name in [
+            name for name, each in live.items() if each.standby and each.state is not State.STOPPING
+        ]:
+            self._stop(live[name], winner)
 
     def sweep(self) -> None:
         for machine in list(islice(self._involved, SWEEP_MACHINES)):
@@ -137,7 +154,9 @@ class Preemptions:
             return
         ready_in_s, length_s = self._ready_in_s(winner), drain_s(self._state, loser)
         name = winner.replica_id
-        if ready_in_s <= 0:
+        if loser.standby:
+            self._stop(loser, name)
+        elif ready_in_s <= 0:
             if not self._move_to_free_gpus(winner):
                 self._stop(loser, name)
         elif loser.state is State.RUNNING and 0 < length_s >= ready_in_s - LEAD_S:
@@ -149,7 +168,9 @@ class Preemptions:
                 self._mark(loser, None)
 
     def _move_to_free_gpus(self, winner: Start) -> bool:
-        if all(loser.state is State.STOPPING for loser in self._state.holders_of_awaited(winner)):
+        if all(
+            each.standby or each.state is State.STOPPING for each in self._state.holders_of_awaited(winner)
+        ):
             return False
         avoid, within_s = self._starts.faulty.shunned_by(winner), self._ready_in_s(winner) + SPARING_S
         spot = self._planner.place_on_free_gpus(winner, self._cache.now, avoid, within_s)
@@ -158,7 +179,8 @@ class Preemptions:
         return spot is not None
 
     def _stop(self, loser: Start, winner: str) -> None:
-        if loser.state is State.QUEUED and self._starts.move(loser, f"it gave way to {winner}") is None:
+        may_move = loser.state is State.QUEUED and not loser.standby
+        if may_move and self._starts.move(loser, f"it gave way to {winner}") is None:
             return
         self._mark(loser, winner)
         if (replica := self._starts.stop(self._state.starts[loser.name])).stop_at is not None:
@@ -220,9 +242,11 @@ class Preemptions:
 
 def _will_go(state: CatalogState, loser: Start, winner: Start) -> bool:
     machine = state.machines.get(loser.machine or "")
-    if loser.serves_an_outside_server(machine.spec.default_runtime if machine else None):
+    if not loser.standby and loser.serves_an_outside_server(
+        machine.spec.default_runtime if machine else None
+    ):
         return False
-    return loser.spec.gives_way_to(winner.spec) and not (loser.reason and loser.reason.cause == UNKILLABLE)
+    return loser.gives_way_to(winner) and not (loser.reason and loser.reason.cause == UNKILLABLE)
 
 
 def _shuts_out(other: Start, winner: Start) -> bool:

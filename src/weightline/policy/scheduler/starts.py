@@ -84,9 +84,8 @@ class Starts:
         alike: Assignment | None = None
         while len(admitted) < count:
             survivors = prefer[len(admitted)] if len(admitted) < len(prefer) else {}
-            is_full = (
-                None if len(admitted) < owed else self.load.refusal(spec, spec.machines or 1, deployment)
-            )
+            is_exempt = standby or len(admitted) < owed
+            is_full = None if is_exempt else self.load.refusal(spec, spec.machines or 1, deployment)
             spots = is_full or (
                 [alike] if alike else self.find_spots(spec, avoid, deployment, survivors, preempts, standby)
             )
@@ -116,8 +115,10 @@ class Starts:
     ) -> list[Assignment] | Reason:
         """Where each rank of one replica would go. It books nothing."""
         suspects = self.faulty.suspects(spec)
+        if standby:
+            return self._planner.place_standby(spec, self._cache.now, [*avoid, *suspects], deployment)
         return self._planner.place_replica(
-            spec, self._cache.now, avoid, deployment, suspects, survivors, preempts, standby
+            spec, self._cache.now, avoid, deployment, suspects, survivors, preempts
         )
 
     def find_spot(
@@ -127,9 +128,14 @@ class Starts:
         return spots if isinstance(spots, Reason) else spots[0]
 
     def move(self, start: Start, cause: str) -> Reason | None:
-        """Gives a queued start another machine, or says why not. A group that has none is booked anew."""
+        """Gives a queued start another machine, or says why not. A group that has none is booked anew.
+
+        A standby is stopped instead, and its deployment makes another.
+        """
         avoid = self.faulty.rejected_by(start)
-        if start.machine:
+        if start.standby:
+            self.stop(start)
+        elif start.machine:
             suspects = self.faulty.suspects(start.spec)
             spot = self._planner.place_again(start, self._cache.now, [*avoid, start.machine], suspects)
             if isinstance(spot, Reason):
@@ -137,10 +143,7 @@ class Starts:
             self.attempt(start, spot, cause)
         elif isinstance(
             spots := self.find_spots(
-                start.spec.whole if start.member else start.spec,
-                avoid,
-                start.deployment,
-                standby=start.standby,
+                start.spec.whole if start.member else start.spec, avoid, start.deployment
             ),
             Reason,
         ):
@@ -169,11 +172,13 @@ class Starts:
         decision = (
             spot.why + self._naming_losers(start, spot) + (f" (moved because {cause})" if cause else "")
         )
+        gpus = () if start.owner else spot.gpus if spot.preempts or start.standby else self._gpus_at(spot)
+        awaits = spot.preempts or self._planner.has_standby_on(spot.machine, gpus)
         moved = replace(
             start,
             machine=spot.machine,
-            gpus=() if start.owner or spot.preempts else self._gpus_at(spot),
-            awaited_gpus=spot.gpus if spot.preempts else (),
+            gpus=() if awaits else gpus,
+            awaited_gpus=gpus if awaits else (),
             attempt=start.attempt + 1,
             reason=None,
             fetched=start.fetched or spot.fetch,
@@ -230,6 +235,11 @@ class Starts:
         cache = self._cache
         if start.state is State.QUEUED:
             return cancel(cache, start)
+        if start.standby:
+            # It has no requests to finish, so its agent kills it at once.
+            if (stopping := replace(start, state=State.STOPPING, stop_at=None)) != start:
+                cache.write(stopping)
+            return stopping
         if start.rank and start.state is State.STOPPING:
             return start
         if deployment := cache.state.deployment_of(start):

@@ -80,6 +80,9 @@ class Waiting:
         if start.claimed:
             self._retry_in_place(start, machine, reason)
             return
+        if start.standby:
+            self._cache.end(start, State.FAILED, reason)
+            return
         if origin_changed and (silence := self._silent_holder(start)):
             self._starts.unassign(start, silence)
             return

@@ -10,6 +10,7 @@ from weightline.policy.agent.store import GUIDANCE_WAIT_S
 from weightline.policy.footprint import Room, footprint
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
+from weightline.records.starts import BEHIND_STANDBYS, UNKILLABLE, State
 
 
 def model(name: str, megabytes: int):
@@ -258,3 +259,23 @@ def test_all_the_room_that_is_advertised_can_be_used():
     scene = Scene(cap)
     scene.run(fitting)
     assert scene.report.used_bytes == footprint(fitting).total.bytes
+
+
+def test_a_start_waits_for_the_room_of_a_standby_until_that_has_been_killed():
+    scene = Scene()
+    scene.agent.ignores_sigterm = True
+    scene.change(standby := scene.run(model("v", 600)), standby=True)
+    start = scene.queue(model("w", 600))
+    scene.settle()
+    assert [work.reason for work in scene.report.work] == [BEHIND_STANDBYS] and scene.inventory == ("v:1",)
+    scene.change(standby, state=State.STOPPING)
+    assert scene.inventory == ("v:1",)
+    scene.settle()
+    assert (scene.phase(start), scene.inventory) == (Phase.PINNED, ("w:1",))
+
+
+def test_a_start_does_not_wait_for_the_room_of_a_standby_that_will_not_die():
+    scene = Scene()
+    stuck = Reason(Code.STALLED, "it survives SIGKILL", UNKILLABLE)
+    scene.change(scene.run(model("v", 600)), standby=True, reason=stuck)
+    assert scene.holding(scene.queue(model("w", 600))).reason.code is Code.NO_DISK_SPACE

@@ -45,6 +45,8 @@ class CopyIndex:
         """Reading a copy that a start waits for. Any other read gives way to a start."""
         self.effort = EFFORT_PER_CALL
         """How many more machines may be compared before the planner's next call."""
+        self.spares_standbys = True
+        """Off during an estimate, or a start could go to another site for a standby's sake."""
         self.caches: defaultdict[tuple[str | None, str], Mask] = defaultdict(int)
         """By runtime and version: the machines that have its `{cache_dir}`."""
         self.in_flight: dict[VersionState, None] = {}
@@ -168,6 +170,11 @@ class CopyIndex:
                     self._reindex_fetches(host)
                     self.dirty_versions[fetch.version] = None
 
+    def review_standbys(self, host: MachineEntry) -> None:
+        host.standbys = [each for each in self._state.starts_on[host.name].values() if each.is_dispensable]
+        self.fleet.reindex(host)
+        self.fleet.room_changed(host)
+
     def count_given(self, host: MachineEntry, version: VersionState, change: int, now: float) -> None:
         """Notes that a running server is to be given the version, or with -1 that it no longer is."""
         for counts in (host.live, host.given):
@@ -181,7 +188,7 @@ class CopyIndex:
             self.dirty_versions[version] = None
 
     def _count_start(self, host: MachineEntry, start: Start, change: int) -> None:
-        for gpu in start.booked_gpus:
+        for gpu in () if start.standby and start.is_dispensable else start.booked_gpus:
             users = host.gpu_users[gpu] = host.gpu_users.get(gpu, 0) + change
             host.busy_gpus = assign(host.busy_gpus, 1 << gpu, users > 0)
         if start.owner:

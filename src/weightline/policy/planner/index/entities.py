@@ -95,6 +95,10 @@ class MachineEntry:
     """Pods take GPUs by count, since Kubernetes picks the devices. A machine has only Pods, or none."""
     free_block: int = 0
     """The size of its largest aligned block of free GPUs."""
+    standbys: Sequence[Start] = ()
+    """Those that are dispensable. Their GPUs are not among `busy_gpus`, but their copies are in `live`."""
+    idle_gpus: int | None = None
+    """Its free GPUs on which no standby runs; None while it has no standby."""
     live: dict[VersionState, int] = field(default_factory=dict)
     """How many live starts each version has here. Each of `given` counts as one."""
     given: dict[VersionState, int] = field(default_factory=dict)
@@ -149,9 +153,15 @@ class MachineEntry:
 
     def has_room(self, wanted: Iterable[VersionState], pinned: Iterable[VersionState] | None = None) -> bool:
         """Whether the versions fit beside what cannot be evicted. `pinned` replaces what is pinned now."""
-        fixed = {*wanted, *(self.live if pinned is None else pinned), *self.protected}
-        disk_bytes = self.spec.disk_bytes
+        if pinned is None:
+            pinned = self.pinned_without(()) if self.standbys else self.live
+        fixed, disk_bytes = {*wanted, *pinned, *self.protected}, self.spec.disk_bytes
         return sum([v.room_bytes for v in fixed]) <= disk_bytes or room_for(fixed) <= disk_bytes
+
+    def pinned_without(self, leaving: Iterable[Start]) -> list[VersionState]:
+        """The copies that would still be in use once these starts and its standbys had ended."""
+        ending = Counter(name for start in (*leaving, *self.standbys) for name in start.spec.versions)
+        return [version for version, starts in self.live.items() if starts > ending[version.name]]
 
 
 class Spread:

@@ -7,7 +7,7 @@ from operator import and_, or_
 from typing import Literal
 
 from weightline.policy.planner.index.entities import UNREGISTERED, MachineEntry, VersionState
-from weightline.policy.planner.index.gpus import free_gpus, largest_free_block
+from weightline.policy.planner.index.gpus import free_gpus, largest_free_block, mask_of
 from weightline.policy.planner.index.masks import Mask, assign, members, without
 from weightline.records.machines import Machine, MachineSpec
 from weightline.records.starts import StartSpec
@@ -67,6 +67,9 @@ class Fleet:
         """Machines with as many starts as their orders can carry, or by team, with its share of that."""
         self.by_free_gpus: list[Mask] = [0]
         """The usable machines, by their number of free GPUs."""
+        self.with_standbys: Mask = 0
+        self._by_idle_gpus: defaultdict[int, Mask] = defaultdict(int)
+        """Those machines, by their number of free GPUs on which no standby runs."""
         self.idle: Mask = 0
         """Usable, with every GPU free."""
         self.size = 0
@@ -156,6 +159,8 @@ class Fleet:
 
     def reindex(self, host: MachineEntry) -> None:
         """After a change to its GPUs or to whether it is usable."""
+        if host.standbys or host.idle_gpus is not None:
+            self._count_idle_gpus(host)
         level, free_block = None, 0
         if host.usable and host.record:
             free = free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus)
@@ -181,6 +186,14 @@ class Fleet:
         self._uncounted[host] = None
         if len(self._uncounted) > EFFORT_PER_CALL:
             self.count_slots()
+
+    def _count_idle_gpus(self, host: MachineEntry) -> None:
+        idle = free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus | mask_of(host.standbys))
+        before, host.idle_gpus = host.idle_gpus, len(idle) if host.standbys else None
+        for count in before, host.idle_gpus:
+            if count is not None:
+                self._by_idle_gpus[count] ^= host.bit
+                self.with_standbys ^= host.bit
 
     def set_warm(self, host: MachineEntry, versions: list[VersionState]) -> None:
         before, host.warm = host.warm, dict.fromkeys(versions, 0)
@@ -236,6 +249,14 @@ class Fleet:
 
     def with_free_gpus(self, gpus: int) -> Mask:
         return reduce(or_, self.by_free_gpus[gpus:], 0)
+
+    def short_of_idle_gpus(self, gpus: int) -> Mask:
+        """The machines with standbys that leave fewer GPUs than that."""
+        return (
+            sum([mask for count, mask in self._by_idle_gpus.items() if count < gpus])
+            if self.with_standbys
+            else 0
+        )
 
     def emptiest(self, candidates: Mask) -> Mask:
         return next((found for level in reversed(self.by_free_gpus) if (found := level & candidates)), 0)

@@ -5,7 +5,7 @@ from aligned blocks, and from the fullest block that will do, as a buddy allocat
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import lru_cache
 
 from weightline.policy.planner.index.entities import REMEMBERED
@@ -18,6 +18,11 @@ FreeGpus = tuple[tuple[int, int], ...]
 def gpus_of(start: Start) -> int:
     """How many GPUs a start takes on its machine. A Pod's has no indexes, since Kubernetes picks them."""
     return (start.spec.gpus or 0) if start.owner else len(start.booked_gpus)
+
+
+def mask_of(starts: Iterable[Start]) -> int:
+    """A bit for each GPU that they hold."""
+    return sum({1 << gpu for start in starts for gpu in start.gpus})
 
 
 @lru_cache(REMEMBERED)

@@ -1,6 +1,5 @@
 """Answers what the fleet has room for, and how soon. It books nothing."""
 
-from collections import Counter
 from collections.abc import Collection, Mapping
 
 from weightline.policy.planner.index.copies import CopyIndex
@@ -34,10 +33,11 @@ class Capacity:
             return need
         need, size = self._needs.preempting(need), spec.machines or 1
         effort, self._index.effort = self._index.effort, EFFORT_PER_CALL
+        self._index.spares_standbys = False
         first = (
             None if size > 1 else self._placer.choose(need._replace(gains={}), self._fleet.registered, now)
         )
-        self._index.effort = effort
+        self._index.effort, self._index.spares_standbys = effort, True
         tiers = outlook(self._index, ranks := self._needs.of_ranks(need), first, now)
         cramped = Reason(Code.NO_DISK_SPACE, f"too few machines with free GPUs have room for {need.names}")
         return tiers or filters.refusal_of_ranks(self._fleet, ranks) or cramped
@@ -84,8 +84,7 @@ class Capacity:
         ranks = [start.rank for start in leaving if start.member and start.rank < (spec.machines or 1)]
         if ranks:
             need = min((self._needs.for_rank(need, rank) for rank in ranks), key=Need.room_bytes)
-        ending = Counter(name for start in leaving for name in start.spec.versions)
-        pinned = [version for version, starts in host.live.items() if starts > ending[version.name]]
+        pinned = host.pinned_without(leaving)
         roomy = fleet.has_room(host, need.versions) or host.has_room(need.versions, pinned)
         if not (roomy and need.possible & fleet.usable & host.bit):
             return 0

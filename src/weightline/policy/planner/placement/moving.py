@@ -10,6 +10,7 @@ from weightline.policy.planner.placement import filters
 from weightline.policy.planner.placement.filters import Need
 from weightline.policy.planner.placement.needs import Needs
 from weightline.policy.planner.placement.placer import Assignment, Moves, Placer
+from weightline.policy.planner.placement.standing_by import NO_IDLE_GPUS
 from weightline.records.reasons import Reason
 from weightline.records.starts import Start
 
@@ -52,6 +53,8 @@ class Moving:
         self, versions: Iterable[VersionState], now: float, avoid: Callable[[Start], Collection[str]]
     ) -> Moves:
         def need_of(start: Start) -> Need | Reason:
+            if start.standby:
+                return NO_IDLE_GPUS
             need = self._needs.to_move(start, avoid(start))
             return (
                 self._needs.as_gentle_as(start, need)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.entities import Fetch, MachineEntry, VersionState
 from weightline.policy.planner.index.fleet import RoomKind
-from weightline.policy.planner.index.gpus import free_gpus, pick
+from weightline.policy.planner.index.gpus import free_gpus, largest_free_block, mask_of, pick
 from weightline.policy.planner.index.masks import Mask, prefer, shun, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
 from weightline.policy.planner.placement import filters
@@ -18,7 +18,7 @@ from weightline.policy.planner.placement.yielding import Yielding
 from weightline.records.base import Data
 from weightline.records.names import model_of
 from weightline.records.reasons import Code, Reason
-from weightline.records.starts import Start, StartSpec
+from weightline.records.starts import Start, StartSpec, State
 
 _COMPILE_S = 60.0
 """What a server is taken to lose by starting with an empty `{cache_dir}`."""
@@ -85,9 +85,10 @@ class Placer:
         if need.gains and (free := max(0, (host.level or 0) - need.reserved.on(host.bit))) < need.gpus:
             gpus = self._yielding.gpus_to_take(host, need, free)
             return Assignment(host.name, gpus, fetch, why, True)
-        gpus = pick(free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus), need.gpus)
         is_ideal = not (seconds or fetch or need.deployment or need.reserved.by_gpus or need.gains)
-        return Assignment(host.name, gpus, fetch, why, is_ideal=is_ideal and need.gpus > 0)
+        return Assignment(
+            host.name, _gpus_on(host, need.gpus), fetch, why, is_ideal=is_ideal and need.gpus > 0
+        )
 
     def losers_at(self, spot: Assignment) -> set[str]:
         """The replicas that would give way to a start there."""
@@ -96,10 +97,9 @@ class Placer:
     def alike(self, need: Need, last: Assignment, now: float) -> Assignment | None:
         host = self._fleet.by_name[last.machine]
         is_crowded = filters.crowded_for(self._fleet, need) & host.bit
-        if is_crowded or not self._chooser.would_stay(host, need.version, need.gpus, now):
+        if is_crowded or host.standbys or not self._chooser.would_stay(host, need.version, need.gpus, now):
             return None
-        gpus = pick(free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus), need.gpus)
-        return replace(last, gpus=gpus)
+        return replace(last, gpus=_gpus_on(host, need.gpus))
 
     def _soonest(self, need: Need, candidates: Mask, now: float) -> Choice:
         """Chooses the machine that would be ready soonest.
@@ -191,6 +191,20 @@ class Placer:
                         why = f"{choice.why} (moved because {fetch.host.name} cannot make room yet)"
                         self._left_at[version, fetch.host] = now
                         yield start, self.assignment(need, choice._replace(why=why))
+
+
+def _gpus_on(host: MachineEntry, count: int) -> tuple[int, ...]:
+    """Spares the standbys that it can without breaking up a block of GPUs."""
+    spec, closed = host.spec, host.busy_gpus
+    for standby in sorted(host.standbys, key=_dearest_first) if host.standbys else ():
+        left = free_gpus(spec.gpus, spec.gpu_indexes, closed | mask_of([standby]))
+        if len(left) >= count and largest_free_block(left) >= min(count, host.free_block):
+            closed |= mask_of([standby])
+    return pick(free_gpus(spec.gpus, spec.gpu_indexes, closed), count)
+
+
+def _dearest_first(standby: Start) -> tuple[bool, int, str]:
+    return standby.state is State.STOPPING, -standby.spec.replica_gpus, standby.name
 
 
 def _begun(version: VersionState) -> Mask:

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Mapping
 
 from weightline.policy.planner.index.fleet import Fleet
+from weightline.policy.planner.index.masks import Mask
 from weightline.policy.planner.placement import filters
 from weightline.policy.planner.placement.filters import Need
 from weightline.policy.planner.placement.grouping import Grouping
@@ -35,20 +36,23 @@ class Placing:
         suspects: Collection[str] = (),
         survivors: Mapping[int, str] = {},
         preempts: bool = True,
-        standby: bool = False,
+        closed: Mask = 0,
     ) -> list[Assignment] | Reason:
         """A machine for every rank, or for none. It books nothing: the caller applies the starts.
 
         `suspects` are tried last. `survivors` has the machines of the group that this one replaces, by rank.
+        `closed` adds to `avoid`.
         """
         wish, fleet, size = self._needs.of(spec, deployment, avoid), self._fleet, spec.machines or 1
         if isinstance(wish, Reason):
             return wish
+        if closed:
+            wish = wish._replace(avoided=wish.avoided | closed)
         if survivors and size == 1:
             wish = wish._replace(
                 near=fleet.mask(survivors.values()) & (wish.version.holders | wish.version.incoming)
             )
-        for need in self._needs.ways_to_meet(wish, suspects, size > 1, preempts and not standby):
+        for need in self._needs.ways_to_meet(wish, suspects, size > 1, preempts):
             if size > 1:
                 needs = self._needs.of_ranks(need)
                 bits = {rank: fleet.mask([machine]) for rank, machine in survivors.items()}

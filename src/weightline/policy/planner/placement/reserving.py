@@ -172,14 +172,15 @@ class Reserving:
         """Whether the replica would fit once all but its own deployment's had left."""
         if self._gpus_beside(host, need, need.deployment) < need.gpus:
             return False
-        starts = self._state.starts_on[host.name].values()
+        starts = (each for each in self._state.starts_on[host.name].values() if not each.is_dispensable)
         own = {name for s in starts if s.deployment == need.deployment for name in s.spec.versions}
         return host.has_room(need.versions, [version for version in host.live if version.name in own])
 
     def _gpus_beside(self, host: MachineEntry, need: Need, deployment: str | None) -> int:
         """Its GPUs, less those of one deployment's replicas, or of any that would not give way."""
         starts = self._state.starts_on[host.name].values()
-        replicas = (each for each in starts if each.deployment and not each.spec.gives_way_to(need.spec))
+        replicas = (each for each in starts if each.deployment and not each.is_dispensable)
+        replicas = (each for each in replicas if not each.spec.gives_way_to(need.spec))
         return host.spec.gpus - sum(
             gpus_of(each) for each in replicas if deployment in (None, each.deployment)
         )

@@ -16,6 +16,8 @@ _LAST_IDLE_MACHINES = 5
 """With this many idle, or half of the scarce share, breaking one up costs a fetch."""
 _MANY_ARRIVING = 400
 """A large request does not compare more fetches than this for each of its replicas."""
+_STANDBY_HARM_S = 0.5
+"""A start waits at most this much longer in order to spare a standby."""
 FETCH_TOLL = 0.4
 """A fetch costs this share more than its time, since it also moves bytes and evicts a copy."""
 
@@ -51,13 +53,18 @@ class SoonestReady:
         """Chooses among candidates that all have enough free GPUs. There must be at least one."""
         idle, fetch_s = self._fleet.idle, self._index.rates.fetch_s(version)
         best, least, untolled = [], (math.inf, 0.0), version.holders | version.incoming | version.with_base
+        dear = self._fleet.short_of_idle_gpus(gpus) if self._index.spares_standbys else 0
         for seconds, machines, why in self._groups(version, candidates, fetch_s, now):
             cost_s = seconds + (0 if machines & untolled else FETCH_TOLL * fetch_s)
-            for host in self._best_fits(version, gpus, machines) if machines and cost_s < least[0] else ():
+            for host in (
+                self._best_fits(version, gpus, machines, dear) if machines and cost_s < least[0] else ()
+            ):
                 harm_s = self._values.stranded_s(host, version, gpus, now)
                 if idle & host.bit and gpus < host.spec.gpus:
                     left, reserve = idle.bit_count(), SCARCE_IDLE_SHARE / 2 * self._fleet.size
                     harm_s += fetch_s * max(_LAST_IDLE_MACHINES / left, (reserve / left) ** 2)
+                if dear & host.bit:
+                    harm_s += _STANDBY_HARM_S
                 # The harm is only a guess, so it never turns a start from a verified copy to a fetch.
                 if (cost := (cost_s + min(harm_s, fetch_s), harm_s)) < least:
                     best, least = [Choice(host, seconds, why, min(harm_s, fetch_s))], cost
@@ -73,7 +80,9 @@ class SoonestReady:
         harmless_s = NEGLIGIBLE_SHARE**2 * self._index.rates.fetch_s(version)
         return host.free_block >= gpus and self._values.stranded_s(host, version, gpus, now) <= harmless_s
 
-    def _best_fits(self, version: VersionState, gpus: int, machines: Mask) -> Iterator[MachineEntry]:
+    def _best_fits(
+        self, version: VersionState, gpus: int, machines: Mask, dear: Mask
+    ) -> Iterator[MachineEntry]:
         """A few machines, the tightest fit first, from the racks with the fewest starts of the version."""
         fleet, busy_links = self._fleet, without(self._index.fetching, version.incoming)
         machines = shun(machines, fleet.spares) if fleet.spares else machines
@@ -81,6 +90,7 @@ class SoonestReady:
         machines = prefer(without(machines, fleet.idle), aligned) | machines & fleet.idle
         for level in fleet.by_free_gpus[gpus:]:
             if level := shun(level & machines, busy_links):
+                level = shun(level, dear) if dear else level
                 yield from self._index.some_of(version.spread.emptiest(level) if version.spread else level)
 
     def _groups(

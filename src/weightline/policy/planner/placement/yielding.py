@@ -161,7 +161,7 @@ class Yielding:
         """The starts that hold or await each GPU, for those that somebody could take."""
         users: defaultdict[int, list[Start]] = defaultdict(list)
         for start in self._state.starts_on.get(host.name, {}).values():
-            for gpu in start.booked_gpus:
+            for gpu in () if start.is_dispensable else start.booked_gpus:
                 users[gpu].append(start)
         return {
             gpu: starts

@@ -74,7 +74,7 @@ class Room:
         self._entry.replaces = replaces
 
     def note_freed(self, start: Start) -> None:
-        if start.machine and not start.yields_to and not start.awaited_gpus:
+        if start.machine and not (start.yields_to or start.awaited_gpus or start.standby):
             self._queue.keep_more(self._name, start.machine, gpus_of(start))
 
     def note_failure(self) -> None:

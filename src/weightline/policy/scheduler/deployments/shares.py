@@ -2,8 +2,7 @@
 
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.records.deployments import Deployment
-from weightline.records.machines import Duty
-from weightline.records.starts import Start
+from weightline.records.starts import Start, State
 
 
 def standbys_allowed(context: Context, deployment: Deployment) -> int:
@@ -12,7 +11,13 @@ def standbys_allowed(context: Context, deployment: Deployment) -> int:
 
 
 def may_activate(context: Context, standby: Start) -> bool:
-    """Whether a new replica of its deployment could be given this standby's GPUs."""
+    """Whether a new replica of its deployment could be given this standby's GPUs.
+
+    Quotas bound the deployment's count, and so its activations too.
+    """
     state = context.cache.state
-    machines = [state.machines.get(each.machine or "") for each in state.bookings(standby)]
-    return not state.winners_over(standby) and all(each and each.duty is Duty.ACTIVE for each in machines)
+    members = state.bookings(standby)
+    if len(members) < (standby.spec.machines or 1) or state.winners_over(standby):
+        return False
+    is_leaving = any(each.state is State.STOPPING or each.yields_to for each in (standby, *members))
+    return not is_leaving and all(map(context.planner.could_activate, members))

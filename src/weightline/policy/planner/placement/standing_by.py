@@ -1,0 +1,88 @@
+"""Where a standby replica may run, and whether it may begin to serve there.
+
+The index counts a standby's GPUs and disk room as free, so no other decision has to know of standbys.
+"""
+
+from collections.abc import Collection
+from functools import reduce
+from operator import or_
+
+from msgspec.structs import replace
+
+from weightline.policy.planner.caching.warmer import Warmer
+from weightline.policy.planner.index.entities import Purpose, VersionState
+from weightline.policy.planner.index.gpus import free_gpus, mask_of, pick
+from weightline.policy.planner.index.masks import Mask, without
+from weightline.policy.planner.placement import filters
+from weightline.policy.planner.placement.needs import Needs
+from weightline.policy.planner.placement.placer import Assignment
+from weightline.policy.planner.placement.placing import Placing
+from weightline.policy.planner.placement.queue import Queue
+from weightline.records.levels import STANDBYS_LEVEL
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import Start, StartSpec
+
+MOST_A_MACHINE = 64
+"""Nothing else bounds the standbys that need no GPU."""
+NO_IDLE_GPUS = Reason(Code.NO_CAPACITY, "no machine that suits it has enough idle GPUs")
+AWAITS_COPY = Reason(Code.NOT_READY, "its copy is being fetched in the background")
+
+
+class StandingBy:
+    def __init__(self, warmer: Warmer, needs: Needs, placing: Placing, queue: Queue) -> None:
+        self._warmer, self._index, self._fleet = warmer, warmer.index, warmer.index.fleet
+        self._needs, self._placing, self._queue = needs, placing, queue
+
+    def place(
+        self, spec: StartSpec, now: float, avoid: Collection[str], deployment: str | None
+    ) -> list[Assignment] | Reason:
+        """Only beside its copies, so that its fetch is warming, which gives way to every start's."""
+        fleet = self._fleet
+        if isinstance(need := self._needs.of(spec), Reason):
+            return need
+        ranks = self._needs.of_ranks(need)
+        closed = fleet.short_of_idle_gpus(need.gpus) | fleet.awaited | fleet.slow_disks
+        closed |= fleet.mask(
+            machine for entry in self._queue.reserving.values() for machine in entry.machines
+        )
+        closed |= without(fleet.registered, fleet.having("level", STANDBYS_LEVEL))
+        closed |= self._unable_to_fetch({version for rank in ranks for version in rank.versions})
+        spots = self._placing.place_replica(spec, now, avoid, deployment, preempts=False, closed=closed)
+        if isinstance(spots, Reason):
+            return NO_IDLE_GPUS if spots.code is Code.NO_CAPACITY else spots
+        hosts = [fleet.by_name[spot.machine] for spot in spots]
+        if any(len(host.standbys) >= MOST_A_MACHINE for host in hosts):
+            return NO_IDLE_GPUS
+        lacking = [
+            (h, v) for h, rank in zip(hosts, ranks, strict=True) for v in rank.versions if v not in h.held
+        ]
+        for host, version in lacking:
+            is_due = not host.fetches and self._warmer.origin_has_room(version)
+            if is_due and not self._warmer.fetch(version, host.bit, Purpose.BACKGROUND, now):
+                self._warmer.stalled[version] = self._warmer.stalled.get(version, 0) | host.bit
+        if lacking:
+            return AWAITS_COPY
+        idle = (free_gpus(h.spec.gpus, h.spec.gpu_indexes, h.busy_gpus | mask_of(h.standbys)) for h in hosts)
+        return [replace(spot, gpus=pick(gpus, need.gpus)) for spot, gpus in zip(spots, idle, strict=True)]
+
+    def _unable_to_fetch(self, versions: Collection[VersionState]) -> Mask:
+        """Those that lack the copies, and whose link is in use or whose disk has lately had no room."""
+        having = reduce(or_, (each.holders | each.incoming for each in versions))
+        stalled = (without(self._warmer.stalled.get(each, 0), each.holders) for each in versions)
+        return reduce(or_, stalled, without(self._index.fetching, having))
+
+    def has_one_on(self, machine: str, gpus: Collection[int]) -> bool:
+        standbys = self._fleet.by_name[machine].standbys if self._fleet.with_standbys and gpus else ()
+        return any(gpu in each.gpus for each in standbys for gpu in gpus)
+
+    def could_activate(self, standby: Start) -> bool:
+        """Whether its machine passes every rule for a new replica of its deployment."""
+        need, host = (
+            self._needs.of(standby.spec, standby.deployment),
+            self._fleet.by_name.get(standby.machine or ""),
+        )
+        if isinstance(need, Reason) or host is None or not standby.is_dispensable:
+            return False
+        return bool(filters.passing(self._fleet, need) & host.bit) and self._fleet.has_room(
+            host, need.versions
+        )
