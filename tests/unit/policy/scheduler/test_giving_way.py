@@ -145,10 +145,11 @@ def test_a_standby_keeps_off_gpus_that_a_deployment_reserves():
     assert admit(fleet, priority=9)[0] == []
 
 
-def test_a_standby_needs_an_agent_that_knows_of_standbys():
+@pytest.mark.parametrize("unfit", [{"level": 4}, {"default_runtime": "pin", "runtimes": {"pin": ()}}])
+def test_a_standby_needs_an_agent_that_can_kill_it(unfit):
     fleet = fleet_of(1)
-    fleet.spec = replace(fleet.spec, level=4)
-    fleet.join("old")
+    fleet.spec = replace(fleet.spec, **unfit)
+    fleet.join("unfit")
     hold(fleet, "a:1")
     assert [each.machine for each in admit(fleet, 2)[0]] == ["m0"]
 

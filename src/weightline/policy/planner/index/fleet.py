@@ -29,6 +29,7 @@ It bounds how long the call holds up the leader, without reading a clock.
 
 def _traits(spec: MachineSpec) -> Iterator[Trait]:
     yield "rack", spec.rack
+    yield "default", spec.default_runtime
     yield from (("level", level) for level in range(1, spec.level + 1))
     yield from (("gpus", count) for count in range(spec.gpus + 1))
     yield from (("disk", digit) for digit in members(max(0, spec.disk_bytes)))

@@ -20,7 +20,7 @@ from weightline.policy.planner.placement.placing import Placing
 from weightline.policy.planner.placement.queue import Queue
 from weightline.records.levels import STANDBYS_LEVEL
 from weightline.records.reasons import Code, Reason
-from weightline.records.starts import Start, StartSpec
+from weightline.records.starts import PIN_RUNTIMES, Start, StartSpec
 
 MOST_A_MACHINE = 64
 """Nothing else bounds the standbys that need no GPU."""
@@ -46,6 +46,7 @@ class StandingBy:
             machine for entry in self._queue.reserving.values() for machine in entry.machines
         )
         closed |= without(fleet.registered, fleet.having("level", STANDBYS_LEVEL))
+        closed |= sum(fleet.having("default", pin) for pin in PIN_RUNTIMES if spec.runtime is None)
         closed |= self._unable_to_fetch({version for rank in ranks for version in rank.versions})
         spots = self._placing.place_replica(spec, now, avoid, deployment, preempts=False, closed=closed)
         if isinstance(spots, Reason):
