@@ -152,6 +152,7 @@ class Agent:
             tasks,
             self._emit,
             self._state.holdings.teams,
+            self._state.holdings.hub_entries,
         )
         self._pods = PodService(root, self._state, tasks, self._emit, config.memory_dir)
         remembered = self._known.addresses or directory.known_controllers(root)

@@ -49,6 +49,9 @@ def orders_for(
     wishes = filter(None, (each.wish_to_keep for each in deployments.values()))
     names = dict.fromkeys(each.attachment for each in state.bound_on.get(machine.name, {}).values())
     attached = (each for each in map(state.attachments.get, names) if each and not each.adopted)
+    copies = [*lacking, *(copy for start in starts for copy in start.spec.versions)]
+    copies += [each.version for wanted in attachments.values() for each in wanted]
+    saved = filter(None, map(state.versions.get, map(version_of, copies)))
     return Orders(
         generation,
         revision,
@@ -59,6 +62,9 @@ def orders_for(
         custody,
         attachments=attachments,
         bases=bases,
+        hub_sources={
+            each.name: source for each in saved if each.published_from and (source := each.hub_source)
+        },
         wishes=tuple(islice(wishes, MOST_WISHES)),
         attached=tuple(islice(attached, MOST_ATTACHED)),
         teams=tuple(sorted({team_of(start, state.teams) for start in starts} - {""})) if state.teams else (),

@@ -37,6 +37,8 @@ class Orders(Data, tag="orders"):
     """What was asked of the starts' deployments and loads. The agent gives these back after a restore."""
     teams: tuple[str, ...] = ()
     """Those of the starts. Their servers share no cache with others."""
+    hub_sources: dict[str, str] = {}
+    """The `hub_source` of each version of the starts and their loads that has one."""
 
     def wanted_by(self, start: Start) -> tuple[Wanted, ...]:
         """Every load of its server."""

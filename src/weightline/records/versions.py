@@ -112,6 +112,7 @@ class Version(Data, tag="version"):
     """Its place among its name's tags, if it was published here under an earlier claim."""
     taken_in_at: float = 0.0
     """The latest place that it can have, if it came from another's claim and no publish has settled that."""
+    published_from: str = ""
 
     @property
     def digest(self) -> str:
@@ -119,6 +120,15 @@ class Version(Data, tag="version"):
 
     def has_bytes_of(self, manifest: Manifest) -> bool:
         return self.archived == Archived.of(manifest) if self.archived else self.manifest.same_bytes(manifest)
+
+    @property
+    def hub_source(self) -> str:
+        """`ORG/MODEL@COMMIT`, and the folder in which the hub has its files. Empty if it is not the hub's."""
+        scheme, _, source = self.published_from.partition("://")
+        files = self.manifest.files
+        return (
+            "" if scheme != "hf" else source if len(files) != 1 else source.removesuffix(f"/{files[0].path}")
+        )
 
     @property
     def model(self) -> str:

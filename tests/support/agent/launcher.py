@@ -19,6 +19,7 @@ from weightline.agent.launcher.servers import Servers
 from weightline.common.chunks import digest_of, hash_chunks
 from weightline.common.config import AgentConfig
 from weightline.policy.agent import actions, events, layout
+from weightline.policy.agent.hub_layout import hub_entries
 from weightline.records.loads import Goal, Load, Step, Wanted
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import FileEntry, Manifest
@@ -35,6 +36,7 @@ class Launcher:
     def __init__(self, home: Path, tasks: asyncio.TaskGroup, **settings: Any) -> None:
         self.root = home / "store"
         self.events: list[events.Event] = []
+        self.hub_sources: dict[str, str] = {}
         self._starts: dict[str, Start] = {}
         self._unconfirmed: set[str] = set()
         self._staged: dict[str, Manifest] = {}
@@ -56,7 +58,15 @@ class Launcher:
             LaunchSpecBuilder(config, self.root, None),
             RuntimesWatcher(str(home / "runtimes.toml")),
         )
-        self.servers = Servers(config, self.root, builder, watcher, tasks, self._hear)
+        self.servers = Servers(
+            config,
+            self.root,
+            builder,
+            watcher,
+            tasks,
+            self._hear,
+            hub_entries=lambda copy: hub_entries(copy, self.hub_sources),
+        )
 
     def add_copy(self, version: str, **files: str) -> Path:
         folder = self.root / layout.copy_path(version)

@@ -26,7 +26,7 @@ DIR_VARIABLE = "WEIGHTLINE_AGENT_DIR"
 SHARED_MEMORY = "/dev/shm"
 SERVER_HOME = f"{SHARED_MEMORY}/weightline"
 """Where a server finds its folders on every machine."""
-SCRATCH, MODELS, OWN_CACHE = (f"{SERVER_HOME}/{name}" for name in ("scratch", "models", "cache"))
+SCRATCH, MODELS, OWN_CACHE, HUB = (f"{SERVER_HOME}/{name}" for name in ("scratch", "models", "cache", "hub"))
 
 Bind = tuple[tuple[str, ...], str, bool]
 """A folder of the machine, where the server sees it, and whether the server may write to it.
@@ -68,6 +68,8 @@ class Request(SimpleNamespace):
     has_served: bool = False
     """An agent has found the server ready after this reload."""
     awaits_head: bool = False
+    hub: "dict[str, str] | None" = None
+    """The copy's entries, if the server has a Hugging Face cache."""
 
 
 class Progress:
@@ -95,6 +97,8 @@ class Exposure(SimpleNamespace):
     """The agent's HOME."""
     kernels: "tuple[str, tuple[str, ...]]" = "", ()
     """The server's cache folder, and those of KERNELS that lie in it."""
+    hub: "dict[str, str] | None" = None
+    """The first entries of its Hugging Face cache, if it has one."""
 
 
 class LaunchSpec(SimpleNamespace):
@@ -115,6 +119,8 @@ class LaunchSpec(SimpleNamespace):
     main_copy: Mount | None = None
     """None for a prestarted process, which gets all its copies with its first load."""
     further_copies: tuple[Mount, ...] = ()
+    hub: "list[dict[str, str]] | None" = None
+    """The entries of those copies in its Hugging Face cache, the main one first."""
     has_hooks: bool = False
     has_posts: bool = False
     """Some of its hooks are HTTP calls."""

@@ -14,8 +14,10 @@ from msgspec.structs import replace
 from weightline.agent.launcher.checksum import Entry
 from weightline.agent.launcher.gpus import order_variable
 from weightline.agent.launcher.hooks import HOOK_TOKEN, OF_PLACED_STARTS, ServerHooks
+from weightline.agent.launcher.hub_cache import Entries, merged
 from weightline.agent.launcher.keeper_record import (
     DIR_VARIABLE,
+    HUB,
     SCRATCH,
     SERVER_HOME,
     SHARED_MEMORY,
@@ -30,6 +32,7 @@ from weightline.agent.launcher.processes import MEMBER_VARIABLE, START_VARIABLE
 from weightline.agent.launcher.runtimes import (
     BUILT_IN,
     CHECKSUMS,
+    HUB_CACHE,
     MIN_GRACE_S,
     OF_GROUPS,
     PORT,
@@ -113,6 +116,7 @@ class Launched(Data):
     starts_up_on_stdout: bool = False
     """A prestarted process has no rank, so it may print the text even if only rank 0 must."""
     ports: dict[str, int] = {}
+    has_hub_cache: bool = False
 
     @classmethod
     def decode(cls, record: bytes) -> "Launched":
@@ -146,6 +150,7 @@ class Allotment(NamedTuple):
     kernels: tuple[str, ...] = ()
     """Those of KERNELS that it keeps in its cache folder."""
     ports: Mapping[str, int] = {}
+    hub: list[Entries] | None = None
 
 
 class LaunchSpecBuilder:
@@ -249,6 +254,7 @@ class LaunchSpecBuilder:
             reading=given.reading,
             starts_up_on_stdout=runtime.prestart and runtime.ready.stdout is not None,
             ports=dict(given.ports),
+            has_hub_cache=given.hub is not None,
         )
         if launched.starts_up_on_stdout:
             ready_text = runtime.ready.stdout
@@ -272,6 +278,7 @@ class LaunchSpecBuilder:
             has_daemon=daemon is not None,
             home=os.environ.get("HOME", ""),
             kernels=(given.cache_dir or "", given.kernels),
+            hub=None if given.hub is None else merged([] if runtime.prestart else given.hub),
         )
         launch_spec = LaunchSpec(
             adoption=json.encode(launched),
@@ -283,6 +290,7 @@ class LaunchSpecBuilder:
             allows_rings=runtime.direct_io is False,
             main_copy=None if runtime.prestart else mount_of(self._root, start.spec.copy),
             further_copies=tuple(mount_of(self._root, copy) for copy in start.spec.with_versions.values()),
+            hub=given.hub,
             has_hooks=bool(hooks),
             has_posts=any(hook.http for hook in hooks.values()),
             summary_mark=os.urandom(16),
@@ -327,6 +335,7 @@ class LaunchSpecBuilder:
         return {
             "model_dir": seen_at[spec.copy],
             "scratch_dir": SCRATCH,
+            HUB_CACHE: HUB,
             "cache_dir": seen_at.get("cache_dir"),
             "port": given.port,
             **{PORT + key: number for key, number in given.ports.items()},

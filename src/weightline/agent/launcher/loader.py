@@ -9,9 +9,9 @@ import os
 import select
 import time
 
-from weightline.agent.launcher import view
+from weightline.agent.launcher import hub_cache, view
 from weightline.agent.launcher.hook_calls import Refusal, listens
-from weightline.agent.launcher.keeper_record import Progress, Reader, Request, Stage
+from weightline.agent.launcher.keeper_record import HUB, Progress, Reader, Request, Stage
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -74,6 +74,10 @@ class Loader:
         self._mounted: dict[Key, Mount] = {}
         self._leaving: dict[Key, tuple[Mount, float]] = {}
         """The copy that each load waits for the server to let go of, and by when it should have."""
+        self._main_in_hub, *self._further_in_hub = launch_spec.hub or [{}]
+        self._loads_in_hub: dict[Key, hub_cache.Entries] = {}
+        """From just before a load's hook, so that a reload that is only staged changes nothing."""
+        self._hub = (launch_spec.exposure or {}).get("hub")
         self._is_broken = False
         self._asked, self._ask = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
@@ -121,6 +125,7 @@ class Loader:
             self._note(key, Stage.LOADED)
         else:
             before, self._main = self._main, self._mounted.pop(key)
+            self._main_in_hub = request.hub or {}
             self._leave(key, before, Stage.SWAPPING, patience_s)
 
     def _mount(self, key: "Key", request: Request) -> None:
@@ -140,6 +145,8 @@ class Loader:
             return 0.0
         self._note(key, stage)
         try:
+            self._loads_in_hub[key] = request.hub or {}
+            self._update_hub()
             if self._deliver(key, call, stage):
                 return 0.0
             if stage == Stage.LOADING:
@@ -171,6 +178,7 @@ class Loader:
     def _leave(
         self, key: "Key", copy: "Mount | None", stage: str, patience_s: float, failure: str | None = None
     ) -> None:
+        self._loads_in_hub.pop(key, None)
         if copy:
             self._leaving[key] = copy, time.monotonic() + self._launch_spec.stop_grace_s + patience_s
         if not self._free(key, Progress(stage, failure, False)):
@@ -180,6 +188,7 @@ class Loader:
         """Whether the wait is over."""
         copy, by = self._leaving.get(key, (None, 0.0))
         try:
+            self._update_hub()
             if copy and copy not in (self._main, *self._launch_spec.further_copies, *self._mounted.values()):
                 self._mounts.remove(copy)
         except OSError as error:
@@ -194,6 +203,17 @@ class Loader:
             )
         self._leaving.pop(key, None)
         return True
+
+    def _update_hub(self) -> None:
+        """An attachment takes no name from the server's own copies. Raises OSError."""
+        if self._hub is not None:
+            loads = self._loads_in_hub.items()
+            coming, attached = (
+                [each for key, each in loads if bool(key[0]) is named] for named in (False, True)
+            )
+            own = [*coming, self._main_in_hub, *self._further_in_hub] if coming or self._main else []
+            before, self._hub = self._hub, hub_cache.merged([*own, *attached])
+            hub_cache.update(view.STAGE + HUB, before, self._hub)
 
     def _note(self, key: "Key", stage: str, failure: str | None = None, is_overdue: bool = False) -> None:
         self._is_broken |= stage == Stage.BROKEN

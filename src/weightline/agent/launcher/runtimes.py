@@ -39,8 +39,10 @@ CHECKSUMS = CHECKSUM, CHECKSUM_PRESTART = "checksum", "checksum-prestart"
 PIN_ONLY, PIN_DIRECT = PIN_RUNTIMES
 OF_GROUPS = ("rank", "machines", "head_host", "head_port", "hosts")
 """These are variables too."""
+HUB_CACHE = "hub_cache"
 PLACEHOLDERS = (
     "model_dir",
+    HUB_CACHE,
     "scratch_dir",
     "cache_dir",
     "port",
@@ -57,7 +59,7 @@ PLACEHOLDERS = (
 WITH, PORT = "with.", "port."
 MIN_GRACE_S = 10.0
 ATTACH_TIMEOUT_S = 120.0
-_NEW_PLACEHOLDERS = {"cache_dir", "gpu_devices", "deployment", HOOK_TOKEN, *OF_GROUPS}
+_NEW_PLACEHOLDERS = {"cache_dir", "gpu_devices", "deployment", HOOK_TOKEN, HUB_CACHE, *OF_GROUPS}
 """Runtimes written for earlier releases may have params of these names, which then take their place."""
 _LOOKS_LIKE_PLACEHOLDER = re.compile(r"(?<![${%])\{ *([A-Za-z_][\w. -]*?) *\}")
 _LOOK_EVERY_S = 0.5
@@ -139,6 +141,8 @@ class Runtime(Config, kw_only=True):
                 raise ValueError("the program cannot be a param, or any client could choose what runs")
         if self.ready.http and not self.uses_port:
             raise ValueError("`ready.http` needs {port} in `command` or `env`")
+        if self.daemon and HUB_CACHE in self.placeholders:
+            raise ValueError(f"a container cannot see {{{HUB_CACHE}}}; mount {{model_dir}} in it instead")
         if self.further_ports and not self.uses_port:
             raise ValueError(f"{{{PORT}{self.further_ports[0]}}} is a further port, so it needs {{port}} too")
         for word in self._words():

@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec import json
 
 from weightline.agent.launcher.hooks import ON_ATTACH, ON_DETACH, ON_LOAD
+from weightline.agent.launcher.hub_cache import Entries
 from weightline.agent.launcher.keeper_handle import Keeper
 from weightline.agent.launcher.keeper_record import MODELS, Progress, Request, Stage
 from weightline.agent.launcher.launch_specs import Launched, entries_of, mount_of
@@ -63,8 +64,14 @@ def cannot_load(wanted: Wanted, why: str | None = None) -> Load:
 
 class ServerLoads:
     def __init__(
-        self, keeper: Keeper, launched: Launched, root: Path, emit: Callable[[events.Event], None]
+        self,
+        keeper: Keeper,
+        launched: Launched,
+        root: Path,
+        emit: Callable[[events.Event], None],
+        hub_entries: Callable[[str], Entries],
     ) -> None:
+        self._hub_entries = hub_entries
         self.launched = launched
         self._keeper = keeper
         self._root = root
@@ -112,6 +119,8 @@ class ServerLoads:
         self._turn += 1
         request = Request(turn=self._turn, goal=wanted.goal.value, copy=mount_of(self._root, wanted.version))
         request.awaits_head = wanted.awaits_head
+        if self.launched.has_hub_cache:
+            request.hub = self._hub_entries(wanted.version)
         main = self._coming_main() if wanted.name else wanted.version
         values = {"name": wanted.name or hooks.values["deployment"], "version": version_of(wanted.version)}
         values |= {"dir": self._seen_at(wanted.version), "model_dir": self._seen_at(main)}

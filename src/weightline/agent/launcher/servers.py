@@ -19,13 +19,14 @@ from weightline.agent.launcher.direct_reads import can_hold
 from weightline.agent.launcher.exit_reasons import KEEPER_KILLED, TOLD_TO_STOP
 from weightline.agent.launcher.gpus import Gpus
 from weightline.agent.launcher.head_ports import HeadPorts
+from weightline.agent.launcher.hub_cache import Entries
 from weightline.agent.launcher.keeper_handle import Keeper
 from weightline.agent.launcher.keeper_record import PIN_BOOK, LaunchSpec
 from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder, mount_of
 from weightline.agent.launcher.pin_records import PinRecords
 from weightline.agent.launcher.running_pins import RunningPins
-from weightline.agent.launcher.runtimes import BUILT_IN, Runtime, RuntimesWatcher
+from weightline.agent.launcher.runtimes import BUILT_IN, HUB_CACHE, Runtime, RuntimesWatcher
 from weightline.agent.launcher.server_caches import ServerCaches
 from weightline.agent.launcher.server_loads import cannot_load
 from weightline.agent.launcher.server_logs import ServerLogs
@@ -74,8 +75,9 @@ class Servers:
         tasks: asyncio.TaskGroup,
         emit: Callable[[events.Event], None],
         teams: Callable[[], Container[str]] = tuple,
+        hub_entries: Callable[[str], Entries] = lambda _: {},
     ) -> None:
-        self._teams = teams
+        self._teams, self._hub_entries = teams, hub_entries
         self._config = config
         self._root = root
         self._builder = builder
@@ -452,6 +454,7 @@ class Servers:
             further = {key: ports.Port.hold(start.ports.get(key), held) for key in runtime.further_ports}
             log_bytes = 0 if name in PIN_RUNTIMES else self.logs.admit(start.name)
             logs = self.logs.files(start.name), log_bytes, self.logs.stale_files
+            copies = start.spec.copy, *start.spec.with_versions.values()
             given = Allotment(
                 self._copies_of(start),
                 devices,
@@ -469,6 +472,7 @@ class Servers:
                 runtime.reading(self.can_hold_reads),
                 prepared.kernels,
                 further,
+                [*map(self._hub_entries, copies)] if HUB_CACHE in runtime.placeholders else None,
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
             if name in PIN_RUNTIMES:
@@ -495,7 +499,7 @@ class Servers:
             self._emit(event)
 
         self._caches.follow(launched, keeper.notes)
-        return Supervisor(keeper, launched, self._root, self._host, self.logs, emit)
+        return Supervisor(keeper, launched, self._root, self._host, self.logs, emit, self._hub_entries)
 
     def _supervise(self, supervisor: Supervisor, keeper: Keeper, launched: Launched, held: ExitStack) -> None:
         start_id = launched.start.name

@@ -23,6 +23,7 @@ from weightline.agent.launcher.exit_reasons import (
     write_back_failed,
 )
 from weightline.agent.launcher.hooks import ON_LOAD
+from weightline.agent.launcher.hub_cache import Entries
 from weightline.agent.launcher.keeper_handle import Keeper
 from weightline.agent.launcher.keeper_record import MODELS, Notes, Stage
 from weightline.agent.launcher.launch_records import DAEMON
@@ -68,6 +69,7 @@ class Supervisor:
         host: ServerNetwork,
         logs: ServerLogs,
         emit: Callable[[events.Event], None],
+        hub_entries: Callable[[str], Entries],
     ) -> None:
         self._keeper = keeper
         self._launched = launched
@@ -76,7 +78,7 @@ class Supervisor:
         self._logs = logs
         self._emit = emit
         self._host = host
-        self.loads = ServerLoads(keeper, launched, root, emit)
+        self.loads = ServerLoads(keeper, launched, root, emit, hub_entries)
         port = launched.port if launched.listens else None
         self._probe = Probe(host, port, launched.ready_http) if port else None
         self._unhealthy = keeper.notes.unhealthy

@@ -10,9 +10,10 @@ import os
 import stat
 
 from weightline.agent import kernel
-from weightline.agent.launcher import mounting, wrappers
+from weightline.agent.launcher import hub_cache, mounting, wrappers
 from weightline.agent.launcher.allow_list import TEMPORARY, AllowList
 from weightline.agent.launcher.keeper_record import (
+    HUB,
     MODELS,
     OWN_CACHE,
     SCRATCH,
@@ -108,6 +109,10 @@ class Builder:
         self._mount_memory(SHARED_MEMORY, shared_memory.f_blocks * shared_memory.f_frsize)
         self._mount_empty(SERVER_HOME, "home")
         self._make_folder(MODELS)
+        if self._exposure.hub is not None:
+            self._mount_empty(HUB, "hub", "256m")
+            os.symlink(MODELS, f"{STAGE}{HUB}/{hub_cache.COPIES}")
+            hub_cache.update(STAGE + HUB, {}, self._exposure.hub)
         mount("devpts", self._make_folder("/dev/pts"), "devpts", NOSUID | NOEXEC, "newinstance,ptmxmode=666")
         links = allowed.links | self._kernels | _DEVICE_LINKS
         turns = {
@@ -160,8 +165,8 @@ class Builder:
         files = max(_FEWEST_FILES, size // _BYTES_PER_FILE) if size else 0
         mount("private", self._make_folder(path), "tmpfs", NOSUID | NODEV, f"size={size},nr_inodes={files}")
 
-    def _mount_empty(self, path: str, source: str) -> None:
-        mount(source, self._make_folder(path), "tmpfs", NOSUID | NODEV, "mode=755,size=4k")
+    def _mount_empty(self, path: str, source: str, size: str = "4k") -> None:
+        mount(source, self._make_folder(path), "tmpfs", NOSUID | NODEV, f"mode=755,size={size}")
         self._sealed.append(path)
 
     def _give_private(self, path: str) -> None:

@@ -33,6 +33,7 @@ from weightline.policy.agent.events import (
     ServerTrouble,
 )
 from weightline.policy.agent.health import EXPLAIN_AFTER_S
+from weightline.policy.agent.hub_layout import hub_entries
 from weightline.policy.agent.layout import copy_path
 from weightline.policy.agent.loads import Loads, reloading, reported, to_blame
 from weightline.policy.agent.pins import UNLAUNCHED, Hold, LoadHold
@@ -78,6 +79,9 @@ class Holdings:
 
     def teams(self) -> tuple[str, ...]:
         return self._orders.teams if self._orders else ()
+
+    def hub_entries(self, copy: str) -> dict[str, str]:
+        return hub_entries(copy, self._orders.hub_sources if self._orders else {})
 
     def versions(self, phases: frozenset[Phase]) -> dict[str, None]:
         return {
