@@ -1,4 +1,4 @@
-"""The fields of Pods, Nodes and disruption budgets that Weightline reads.
+"""The fields of Pods, volumes, Nodes and disruption budgets that Weightline reads.
 
 The client library's models have every field, and refuse some values that the API server accepts. With these,
 whatever else a tenant writes in a Pod is skipped.
@@ -32,6 +32,7 @@ class Resources(Struct):
 
 class VolumeMount(Struct):
     name: str = ""
+    readOnly: bool = False
 
 
 class Container(Struct):
@@ -40,9 +41,15 @@ class Container(Struct):
     volumeMounts: list[VolumeMount] | None = None
 
 
+class ClaimSource(Struct):
+    claimName: str = ""
+    readOnly: bool = False
+
+
 class Volume(Struct):
     name: str
     csi: CSIVolumeSource | None = None
+    persistentVolumeClaim: ClaimSource | None = None
 
 
 class Affinity(Struct):
@@ -56,6 +63,7 @@ class ClaimReference(Struct):
 class PodSpec(Struct):
     containers: list[Container]
     initContainers: list[Container] | None = None
+    ephemeralContainers: list[Container] | None = None
     volumes: list[Volume] | None = None
     nodeName: str | None = None
     nodeSelector: dict[str, str] | None = None
@@ -93,6 +101,32 @@ class Pod(NamespacedResourceG, Struct):
     metadata: Metadata
     spec: PodSpec
     status: PodStatus | None = None
+
+
+class VolumeSpec(Struct):
+    """Of a PersistentVolume or of a claim."""
+
+    csi: CSIVolumeSource | None = None
+    claimRef: Metadata | None = None
+    volumeName: str | None = None
+
+
+class VolumeStatus(Struct, frozen=True):
+    phase: str | None = None
+
+
+class PersistentVolume(GlobalResource, Struct):
+    _api_info = api_info(core_v1.PersistentVolume)
+
+    metadata: Metadata
+    spec: VolumeSpec
+    status: VolumeStatus = VolumeStatus()
+
+
+class VolumeClaim(NamespacedResourceG, Struct):
+    _api_info = api_info(core_v1.PersistentVolumeClaim)
+
+    spec: VolumeSpec
 
 
 class Taint(Struct):

@@ -6,14 +6,16 @@ from collections.abc import Callable, Mapping
 from lightkube.models.core_v1 import CSIVolumeSource
 from lightkube.utils.quantity import parse_quantity
 
-from weightline.kubernetes.objects import Container, Pod
+from weightline.kubernetes.objects import Container, Pod, VolumeMount
 from weightline.records.limits import MAX_GPUS, MAX_SPEC_BYTES
 from weightline.records.names import check_version, copy_name, part_of, shown, version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import Owner, StartSpec
 
 DRIVER = "weightline"
-VERSION, PART, DIRECT_IO = "version", "part", "directIO"
+ATTRIBUTES = VERSION, PART, DIRECT_IO, HUB_CACHE = "version", "part", "directIO", "hubCache"
+REFERENCE = "model.csi.modelpack.org/reference"
+"""KServe's name for VERSION."""
 BY_WORKER_INDEX = "worker-index"
 """As the value of `part`, it stands for the Pod's label WORKER_INDEX_LABEL."""
 WORKER_INDEX_LABEL = "leaderworkerset.sigs.k8s.io/worker-index"
@@ -50,8 +52,18 @@ def sources_of(pod: Pod) -> dict[str, CSIVolumeSource]:
 
 def mounts_a_copy(pod: Pod) -> bool:
     """The kubelet never asks for a volume that no container mounts."""
-    containers, ours = (*pod.spec.containers, *(pod.spec.initContainers or ())), sources_of(pod)
-    return any(mount.name in ours for each in containers for mount in each.volumeMounts or ())
+    return any(mounts_of(pod, name) for name in sources_of(pod))
+
+
+def mounts_of(pod: Pod, volume: str) -> list[VolumeMount]:
+    containers = *pod.spec.containers, *(pod.spec.initContainers or ()), *(pod.spec.ephemeralContainers or ())
+    return [mount for each in containers for mount in each.volumeMounts or () if mount.name == volume]
+
+
+def unguarded_claims(pod: Pod) -> tuple[str, ...]:
+    """Its Weightline volumes that are read-only only because each container's mount says so."""
+    claims = ((volume, volume.persistentVolumeClaim) for volume in pod.spec.volumes or ())
+    return tuple(volume.name for volume, claim in claims if volume.csi and claim and not claim.readOnly)
 
 
 def rank_label_of(pod: Pod) -> str | None:
@@ -66,15 +78,19 @@ def takes_rank_from_label(pod: Pod) -> bool:
 def version_in(attributes: Mapping[str, str]) -> str:
     """Checks a volume's attributes. The kubelet adds some of its own."""
     for name in attributes:
-        if name not in (VERSION, PART, DIRECT_IO) and not name.startswith("csi.storage.k8s.io/"):
-            message = (
-                f"{shown(name)} is not a volume attribute; they are `{VERSION}`, `{PART}` and `{DIRECT_IO}`"
-            )
+        if name not in (*ATTRIBUTES, REFERENCE) and not name.startswith("csi.storage.k8s.io/"):
+            message = f"{shown(name)} is not a volume attribute; they are `{'`, `'.join(ATTRIBUTES)}`"
             raise WeightlineError(Code.BAD_REQUEST, message)
-    if not (version := attributes.get(VERSION, "").strip()):
+    version, *others = {attributes[name].strip() for name in (VERSION, REFERENCE) if name in attributes} or {
+        ""
+    }
+    if others:
+        raise WeightlineError(Code.BAD_REQUEST, f"`{VERSION}` and `{REFERENCE}` differ; give one of them")
+    if not version:
         raise WeightlineError(Code.BAD_REQUEST, f'add `{VERSION}: "NAME:TAG"` to the `volumeAttributes`')
-    if attributes.get(DIRECT_IO, "true") not in ("true", "false"):
-        raise WeightlineError(Code.BAD_REQUEST, f'`{DIRECT_IO}` must be "true" or "false"')
+    for name in DIRECT_IO, HUB_CACHE:
+        if attributes.get(name, "true") not in ("true", "false"):
+            raise WeightlineError(Code.BAD_REQUEST, f'`{name}` must be "true" or "false"')
     check_version(version)
     return version
 
@@ -100,7 +116,8 @@ def spec_of(pod: Pod) -> StartSpec | None:
         versions[name] = copy_in(source.volumeAttributes or {}, pod)
         if not source.readOnly:
             # Our own mount is read-only, but from 1.2 on runc clears that flag unless the Pod sets it.
-            message = f"volume {name} needs `csi.readOnly: true`, since Pods share the copy"
+            key = "persistentVolumeClaim" if name in unguarded_claims(pod) else "csi"
+            message = f"volume {name} needs `{key}.readOnly: true`, since Pods share the copy"
             raise WeightlineError(Code.BAD_REQUEST, message)
     if not versions:
         return None

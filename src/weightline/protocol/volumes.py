@@ -28,6 +28,10 @@ class Acquire(Data, tag="acquire"):
     spec: StartSpec
     """The versions of all the Pod's volumes, which are pinned together."""
     direct_io: bool = False
+    is_hub_cache: bool = False
+    """The volume shows all those versions, as a Hugging Face cache."""
+    unguarded: tuple[str, ...] = ()
+    """The Pod's `unguarded_claims`."""
 
 
 class Mounted(Data, tag="mounted"):
@@ -83,6 +87,8 @@ class Refused(Data, tag="refused"):
 
 class Granted(Data, tag="granted"):
     folder: str
+    hub: dict[str, dict[str, str]] = {}
+    """For a Hugging Face cache: the entries of each copy, by its folder. The volume's own comes first."""
 
 
 class Verified(Data, tag="verified"):

@@ -21,7 +21,7 @@ async def test_a_mount_that_stays_is_noted_whenever_its_call_is_cancelled(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     bound: set[Path] = set()
-    monkeypatch.setattr(binding, "bind", lambda _folder, _agent, target, _link: bound.add(target))
+    monkeypatch.setattr(binding, "bind", lambda _folder, _agent, target, _link, _hub: bound.add(target))
     monkeypatch.setattr(binding, "unbind", bound.discard)
     monkeypatch.setattr(binding, "is_bound", bound.__contains__)
     wanted, api, socket = pod("p", "m:1"), AsyncMock(), str(tmp_path / "a")

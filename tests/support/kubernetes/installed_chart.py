@@ -143,7 +143,7 @@ def installed_chart(
     node_values: Mapping[str, object], allowed: Mapping[str, list[str]], store_bytes: int | None = None
 ) -> Iterator[Installation]:
     """With one controller outside Kubernetes. The store is a tmpfs if it has a size."""
-    with empty_cluster(1, store_bytes) as site:
+    with empty_cluster(1, store_bytes, ["persistentvolume-binder-controller"]) as site:
         site.cluster.start("controller", "c0")
         site.cluster.await_voters()
         site.install(controllers=[site.cluster.host("c0")], allowedVersions=allowed, node=node_values)

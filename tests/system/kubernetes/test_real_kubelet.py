@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -25,7 +26,7 @@ from tests.support.kubernetes.installed_chart import (
     installed_chart,
     report,
 )
-from tests.support.kubernetes.kubelet import IMAGE, NODE
+from tests.support.kubernetes.kubelet import BUILT_ARCHIVE, IMAGE, NODE
 from tests.support.kubernetes.pod_steps import MB, ask_to_enrol, await_shown, kill, run_pod, seen_by, under
 from tests.support.paths import REPOSITORY
 from tests.support.publish.deltas import next_release
@@ -33,7 +34,7 @@ from weightline.client import State
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.csi import protocol
 from weightline.kubernetes.csi.process import socket_path
-from weightline.kubernetes.pods import WORKER_INDEX_LABEL
+from weightline.kubernetes.pods import REFERENCE, WORKER_INDEX_LABEL
 from weightline.records.reasons import WeightlineError
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can map the sandbox's user ids")
@@ -92,9 +93,7 @@ def test_a_cold_pod_shows_progress_and_then_reads_verified_read_only_copies(site
 
 
 def test_the_guides_deployment_runs_and_scales(site: Installation) -> None:
-    (text,) = (
-        block for block in re.findall(r"```yaml\n(.*?)```", GUIDE.read_text(), re.S) if "vllm" in block
-    )
+    text = guide_block("vllm")
     site.plane.kubectl("apply", "--dry-run=server", "--filename=-", stdin=text)
 
     deployment, hashes = yaml.safe_load(text), site.publish("ok/guide:1")
@@ -111,6 +110,77 @@ def test_the_guides_deployment_runs_and_scales(site: Installation) -> None:
 
     eventually(lambda: site.node.container_logs(f"{name}-").count(hashes["config.json"]) == 4)
     assert len(site.pins("ok/guide:1")) == 4
+
+
+def guide_block(word: str) -> str:
+    (text,) = (block for block in re.findall(r"```yaml\n(.*?)```", GUIDE.read_text(), re.S) if word in block)
+    return text
+
+
+def create_as_kserve_does(site: Installation, name: str, source: dict[str, object], **more: object) -> None:
+    """With the gate, and with one volume that only the container's mount is sure to call read-only."""
+    (container,) = container_pod(name)["containers"]
+    container["volumeMounts"] = [{"name": "mnt-models", "mountPath": "/models/v0", "readOnly": True} | more]
+    site.create(name, gated=True, containers=[container], volumes=[{"name": "mnt-models"} | source])
+
+
+def test_the_volume_that_kserve_writes_is_steered_and_mounted(site: Installation) -> None:
+    hashes = site.publish("ok/kserve:1")
+    source = {"driver": "weightline", "readOnly": True, "volumeAttributes": {REFERENCE: "ok/kserve:1"}}
+    create_as_kserve_does(site, "served", {"csi": source})
+    assert site.checked("served") == under("v0", hashes)
+    assert site.api.get(Pod, "served").spec.affinity.nodeAffinity
+
+
+def test_pods_share_the_guides_persistent_volume_and_none_can_write_to_it(site: Installation) -> None:
+    hashes, kubectl = site.publish("ok/claimed:1"), site.plane.kubectl
+    kubectl("apply", "--filename=-", stdin=guide_block("claimRef").replace("llama:v1", "ok/claimed:1"))
+    eventually(lambda: "Bound" in kubectl("get", "pvc", "llama-v1"))
+    claim = {"claimName": "llama-v1"}
+    create_as_kserve_does(site, "by-mount", {"persistentVolumeClaim": claim})
+    create_as_kserve_does(
+        site, "by-claim", {"persistentVolumeClaim": claim | {"readOnly": True}}, readOnly=False
+    )
+    create_as_kserve_does(site, "writer", {"persistentVolumeClaim": claim}, readOnly=False)
+
+    for name in "by-mount", "by-claim":
+        assert site.checked(name) == under("v0", hashes)
+        assert "Read-only file system" in site.node.container_logs(f"{name}_")
+        assert site.api.get(Pod, name).spec.affinity.nodeAffinity
+    await_shown(site, "writer", "`persistentVolumeClaim.readOnly: true`")
+    assert len(site.pins("ok/claimed:1")) == 2
+    eventually(lambda: "ok/claimed:1" in KubernetesCalls(site.client).read().needs.named)
+
+    mounts = [{"name": "mnt-models", "mountPath": "/m"}]
+    added = {"name": "debug", "image": IMAGE, "command": ["sh", "-c", "echo entered"], "volumeMounts": mounts}
+    patch = json.dumps({"spec": {"ephemeralContainers": [added]}})
+    kubectl("patch", "pod", "by-mount", "--subresource=ephemeralcontainers", f"--patch={patch}")
+    await_shown(site, "by-mount", "one mounts a copy for writing")
+    assert "entered" not in site.node.container_logs("by-mount_")
+
+
+@pytest.mark.skipif(bool(BUILT_ARCHIVE), reason="its container borrows this machine's Python")
+def test_the_hubs_client_finds_all_of_a_pods_copies_in_a_hub_cache(site: Installation) -> None:
+    hashes = {name: site.publish(f"{name}:1") for name in ("ok/cached", "ok/adapter")}
+    find = "import sys, huggingface_hub as hub; print(hub.snapshot_download(sys.argv[1]))"
+    script = f"""for name in {" ".join(hashes)}; do
+        cd $({sys.executable} -c '{find}' $name) && echo $name $(sha256sum config.json) && touch new
+        done; touch /hub/new; echo checked"""
+    spec = container_pod("hub", "ok/cached:1", "ok/adapter:1", script=script)
+    example = yaml.safe_load(guide_block("hubCache"))
+    spec["containers"][0] |= example["containers"][0]
+    spec["volumes"][0] = example["volumes"][0]
+    spec["volumes"][0]["csi"]["volumeAttributes"]["version"] = "ok/cached:1"
+    site.create("hub", **spec)
+
+    def outputs() -> list[str]:
+        return site.node.container_logs("hub_").split("checked")[:-1]
+
+    eventually(outputs)
+    kill(site, "hub")
+    for output in eventually(lambda: outputs()[1:] and outputs()):
+        assert all(f"{name} {files['config.json']}" in output for name, files in hashes.items())
+        assert output.count("Read-only file system") == 3
 
 
 def test_a_refused_pod_says_why_and_holds_nothing(site: Installation) -> None:

@@ -13,6 +13,8 @@ metadata:
 rules:
   # To lift gates, and to work out free GPUs.
   - {apiGroups: [""], resources: [pods], verbs: [list, watch, patch]}
+  # To learn which version a Pod's claim stands for.
+  - {apiGroups: [""], resources: [persistentvolumes], verbs: [list, watch]}
   # To nominate a node and show progress.
   - {apiGroups: [""], resources: [pods/status], verbs: [patch]}
   - {apiGroups: [""], resources: [events], verbs: [create, patch]}

@@ -16,7 +16,7 @@ metadata:
   name: {{ $name }}
 rules:
   # To learn all of a Pod's volumes, and to show what it waits for.
-  - {apiGroups: [""], resources: [pods], verbs: [get]}
+  - {apiGroups: [""], resources: [pods, persistentvolumeclaims, persistentvolumes], verbs: [get]}
   - {apiGroups: [""], resources: [events], verbs: [create, patch]}
   # To count the GPUs that a Pod claims against its team's quota.
   - {apiGroups: [resource.k8s.io], resources: [resourceclaims], verbs: [get]}

@@ -133,7 +133,9 @@ class PodService:
             if refusal := await self._ask(call, lambda: volumes.send(writer, self._progress(call))):
                 return volumes.send(writer, volumes.Refused(refusal))
             await self._saved()
-            volumes.send(writer, volumes.Granted(self._state.model_dir(call.version)))
+            folder_of, shown = self._state.model_dir, (call.version, *call.spec.versions) * call.is_hub_cache
+            hub = {folder_of(copy): self._state.holdings.hub_entries(copy) for copy in shown}
+            volumes.send(writer, volumes.Granted(folder_of(call.version), hub))
             return self._confirm(await volumes.receive(reader, volumes.Mounted), writer)
         except OSError:
             if call.target in self._state.holdings.pods.targets and not self._answers.get(call.target):

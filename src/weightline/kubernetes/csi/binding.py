@@ -7,11 +7,14 @@ The copy is mounted beside such a target, which is a link to the turnstile. A dr
 import ctypes
 import errno
 import os
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
 from weightline.agent.kernel import check, exchange, libc
+from weightline.agent.launcher import hub_cache
+from weightline.agent.launcher.hub_cache import Entries
 from weightline.agent.pods.mounts import mount_id
 
 _OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR = 428, 429, 442
@@ -19,8 +22,8 @@ _AT_FDCWD, _AT_EMPTY_PATH = -100, 0x1000
 _OPEN_TREE_CLONE = 1
 _CLONE_FS, _CLONE_NEWNS = 0x200, 0x20000
 _MOVE_MOUNT_F_EMPTY_PATH = 4
-_READ_ONLY_NOSUID_NODEV = 1 | 2 | 4
-_MS_REC, _MS_PRIVATE = 1 << 14, 1 << 18
+_READ_ONLY_NOSUID_NODEV, _NOSUID_NODEV = 1 | 2 | 4, 2 | 4
+_MS_REMOUNT, _MS_REC, _MS_PRIVATE = 1 << 5, 1 << 14, 1 << 18
 _MNT_DETACH, _UMOUNT_NOFOLLOW = 2, 8
 
 
@@ -34,14 +37,29 @@ def is_bound(target: Path) -> bool:
     return mount_of(target) is not None
 
 
-def bind(folder: str, seen_by: int, target: Path, link: Path) -> None:
-    """Mounts the folder that the process `seen_by` finds at this path.
-
-    Here the same path may lead to another disk, since each container keeps the disks that it started with.
-    The mount is read-only before it is attached. A later remount would not spread out of our container.
-    """
+def bind(folder: str, seen_by: int, target: Path, link: Path, hub: Mapping[str, Entries] = {}) -> None:
+    """Mounts the folder that the process `seen_by` finds at this path, or else a cache of those in `hub`."""
     unbind(target)
     point = _beside(target)
+    if hub:
+        point.mkdir()
+        check("mount", libc.mount(b"hub", bytes(point), b"tmpfs", _NOSUID_NODEV, b"mode=755,size=4m"))
+        (copies := point / hub_cache.COPIES).mkdir()
+        copies.chmod(0o755)
+        for each in hub:
+            _attach(each, seen_by, copies / os.path.basename(each))
+        hub_cache.update(str(point), {}, hub_cache.merged([*hub.values()]))
+        check("mount", libc.mount(None, bytes(point), None, _MS_REMOUNT | _READ_ONLY_NOSUID_NODEV, None))
+    else:
+        _attach(folder, seen_by, point)
+    target.symlink_to(link)
+
+
+def _attach(folder: str, seen_by: int, point: Path) -> None:
+    """Here the same path may lead to another disk, since each container keeps the disks that it started with.
+
+    The mount is read-only before it is attached. A later remount would not spread out of our container.
+    """
     point.mkdir()
     with ThreadPoolExecutor(1) as thread:
         tree = thread.submit(_clone_as_seen_by, seen_by, folder).result()
@@ -51,7 +69,6 @@ def bind(folder: str, seen_by: int, target: Path, link: Path) -> None:
         _call("move_mount", _MOVE_MOUNT, tree, b"", _AT_FDCWD, bytes(point), _MOVE_MOUNT_F_EMPTY_PATH)
     finally:
         os.close(tree)
-    target.symlink_to(link)
 
 
 def relink(target: Path, link: Path) -> None:

@@ -7,7 +7,7 @@ import os
 import socket
 import struct
 import time
-from collections.abc import AsyncIterator, Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import NoReturn, TypeVar
@@ -16,7 +16,9 @@ from weakref import WeakValueDictionary
 from lightkube import ApiError, AsyncClient
 from msgspec.structs import replace
 
+from weightline.agent.launcher.hub_cache import COPIES
 from weightline.agent.pods.mounts import identity
+from weightline.kubernetes.claims import read_sources, resolved
 from weightline.kubernetes.csi import binding, protocol
 from weightline.kubernetes.csi.checks import Checks
 from weightline.kubernetes.csi.notes import Notes, name_of
@@ -26,15 +28,19 @@ from weightline.kubernetes.objects import Pod
 from weightline.kubernetes.pods import (
     DIRECT_IO,
     DRIVER,
+    HUB_CACHE,
     copy_in,
+    mounts_of,
     owner_of,
     rank_label_of,
     sources_of,
     spec_of,
     takes_rank_from_label,
+    unguarded_claims,
     version_in,
 )
 from weightline.protocol import volumes
+from weightline.records.machines import copy_folder
 from weightline.records.pods import COPY_DAMAGED, RANK_CHANGED
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import Owner
@@ -101,7 +107,9 @@ class Driver:
             try:
                 version_in(context)
                 pod = await self._read_pod(owner)
-                call = _call_for(target, context, pod, await self._count_claimed_gpus(pod))
+                pod = resolved(pod, await self._read_for(pod, read_sources, "PersistentVolumes"))
+                gpus = await self._read_for(pod, count_claimed_gpus, "ResourceClaims")
+                call = _call_for(target, context, pod, gpus)
                 await _first_of(self._mount(call, pod), self._fail_once_changed(pod))
             except WeightlineError as error:
                 if error.reason.code is not Code.NOT_FOUND:
@@ -178,6 +186,7 @@ class Driver:
         self._progress.asked(owner)
         while calls := self._mounts_of(owner):
             asked_at = time.monotonic()
+            await self._refuse_writers(calls[0])
             try:
                 reply = await self._ask_for_check(calls, request)
             except OSError as error:
@@ -195,6 +204,14 @@ class Driver:
                 raise WeightlineError.of(refusal)
             await asyncio.sleep(CHECK_AGAIN_S)
         raise WeightlineError(Code.CONFLICT, "the Pod has no volume mounted")
+
+    async def _refuse_writers(self, call: volumes.Acquire) -> None:
+        """A debugging container can be added at any time, and runc gives it the mount that it asks for."""
+        pod = await self._read_pod(call.owner) if call.unguarded else None
+        if pod and not all(each.readOnly for name in call.unguarded for each in mounts_of(pod, name)):
+            reason = Reason(Code.BAD_REQUEST, "no container may start, since one mounts a copy for writing")
+            self._progress.waiting(call.owner, volumes.Waiting(reason=reason), at_once=True)
+            raise WeightlineError.of(reason)
 
     async def _ask_for_check(
         self, calls: list[volumes.Acquire], request: str
@@ -215,15 +232,15 @@ class Driver:
             await asyncio.sleep(API_RETRY_S)
         return pod
 
-    async def _count_claimed_gpus(self, pod: Pod) -> dict[str, int]:
+    async def _read_for(self, pod: Pod, read: Callable[[AsyncClient, Pod], Awaitable[T]], kind: str) -> T:
         owner = owner_of(pod)
         while True:
             try:
                 async with asyncio.timeout(PATIENCE_S):
-                    return await count_claimed_gpus(self._client, pod)
+                    return await read(self._client, pod)
             except Exception as error:  # The client's errors share no base class.
                 log.warning("cannot read the claims of Pod %s/%s: %r", owner.namespace, owner.name, error)
-            self._explain(owner, "this node cannot read the Pod's ResourceClaims", "api_server_away")
+            self._explain(owner, f"this node cannot read the Pod's {kind}", "api_server_away")
             await asyncio.sleep(API_RETRY_S)
             await self._try_to_read(owner)
 
@@ -269,7 +286,7 @@ class Driver:
                 if isinstance(reply, volumes.Granted):
                     if takes_rank_from_label(pod):
                         _require_same_rank(pod, await self._read_pod(call.owner))
-                    self._bind(call, reply.folder, _process_behind(writer))
+                    self._bind(call, reply, _process_behind(writer))
                     volumes.send(writer, volumes.Mounted(call.target))
                     confirmed = isinstance(await _reply(reader), volumes.Done)
         except OSError as error:
@@ -281,10 +298,11 @@ class Driver:
                 self._notes.remove(call.target)
         return confirmed
 
-    def _bind(self, call: volumes.Acquire, folder: str, agent: int) -> None:
+    def _bind(self, call: volumes.Acquire, granted: volumes.Granted, agent: int) -> None:
+        folder = granted.folder
         try:
             self._notes.add(call)
-            binding.bind(folder, agent, Path(call.target), self._link_for(call))
+            binding.bind(folder, agent, Path(call.target), self._link_for(call), granted.hub)
         except OSError as error:
             if agent and not os.path.exists(f"/proc/{agent}/ns/mnt"):
                 raise ConnectionResetError("it has just ended") from None
@@ -316,10 +334,12 @@ class Driver:
 
 def _shown_by(calls: Iterable[volumes.Acquire]) -> volumes.Shown:
     shown = {}
-    for target in (call.target for call in calls):
+    for call in calls:
         with suppress(OSError):
-            if point := binding.mount_of(Path(target)):
-                folder = identity(str(point))
+            if point := binding.mount_of(Path(target := call.target)):
+                folder = identity(
+                    str(point / COPIES / copy_folder(call.version) if call.is_hub_cache else point)
+                )
                 if binding.is_bound(Path(target)):  # Another thread may have unmounted it.
                     shown[target] = folder
     return shown
@@ -337,9 +357,10 @@ def _read_context(context: dict[str, str]) -> Owner:
 def _call_for(target: str, context: dict[str, str], pod: Pod, claims: dict[str, int]) -> volumes.Acquire:
     """The kubelet names one volume in each call, and the pin must cover them all."""
     if not (spec := spec_of(pod)):
-        raise WeightlineError(Code.BAD_REQUEST, "Weightline's volumes must be inline, not persistent volumes")
+        raise WeightlineError(Code.BAD_REQUEST, "the Pod has no Weightline volume or claim on one")
     spec = replace(spec, gpu_shares=spec.gpu_shares + sum(claims.values()), claims=claims)
-    return volumes.Acquire(target, copy_in(context, pod), owner_of(pod), spec, _reads_directly(pod))
+    kind = _reads_directly(pod), context.get(HUB_CACHE) == "true", unguarded_claims(pod)
+    return volumes.Acquire(target, copy_in(context, pod), owner_of(pod), spec, *kind)
 
 
 def _require_same_rank(pod: Pod, latest: Pod) -> None:
