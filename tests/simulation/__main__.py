@@ -30,7 +30,7 @@ from tests.support.simulation.quotas import simulate_quotas
 from tests.support.simulation.rebuilds import simulate_rebuilds
 from tests.support.simulation.reloads import simulate_reloading_rolls, simulate_reloads
 from tests.support.simulation.retention import simulate_retention
-from tests.support.simulation.rollouts import simulate_rollouts
+from tests.support.simulation.rollouts import simulate_restarts, simulate_rollouts
 from tests.support.simulation.set_back import simulate_set_back
 from tests.support.simulation.small_rolls import simulate_small_roll
 from tests.support.simulation.storms import simulate_storms
@@ -83,6 +83,7 @@ def main() -> None:
         ("--reloads", simulate_reloads, "simulate reloads and prestarts, with faults at every step"),
         ("--reloading-rolls", simulate_reloading_rolls, "simulate one deployment that mostly reloads"),
         ("--rollouts", simulate_rollouts, "simulate one deployment, with no network"),
+        ("--restarts", simulate_restarts, "the same, and restart it now and then"),
         ("--small-rolls", simulate_small_roll, "simulate one roll of a few replicas, beside a rival"),
         ("--long-halts", simulate_long_halt, "simulate retries that have little or no spare room"),
         ("--contests", simulate_contest, "simulate one roll on a fleet that a rival fills"),

@@ -23,6 +23,12 @@ def test_deployments_keep_their_invariants():
     assert min(counts[rare] for rare in ("dips", "halts", "stand-ins", "purges")) > SEEDS / 10
 
 
+def test_restarts_keep_them_and_finish():
+    counts, failures = run("--restarts", "--controls", "--seeds", SEEDS // 2)
+    assert "failures" not in counts, failures
+    assert counts["restarted"] > SEEDS
+
+
 def test_small_rolls_keep_their_invariants():
     counts, failures = run("--small-rolls", "--seeds", SEEDS)
     assert "failures" not in counts, failures

@@ -121,6 +121,8 @@ class _Objects:
         is_request = heading == "Parameter" or schema.get("additionalProperties") is False
         rows = []
         for name, field in schema["properties"].items():
+            if field.get("readOnly"):
+                continue
             meaning = docs.get(names.get(name, name)) or field.get("description", "")
             if is_request and name in schema.get("required", ()):
                 meaning += " Required."

@@ -27,6 +27,7 @@ COMMANDS = {
         "starts": "start stop starts explain logs",
         "estimates": "estimate",
         "deployments": "scale promote rollback deployments releases",
+        "fleet_file": "apply export",
         "attachments": "attach detach attachments endpoints",
     },
     "Machines": {"machines": "status machines cordon uncordon drain declare-dead forget", "leave": "leave"},

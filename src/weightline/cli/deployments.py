@@ -47,6 +47,7 @@ def scale(
     min_ready: str | None = None,
     canary: int | None = None,
     reload: Flag = False,
+    restart: Flag = False,
     delete: Flag = False,
     wait: Flag = False,
     cluster: ClusterOption = None,
@@ -73,6 +74,7 @@ def scale(
         min_ready: How long a new replica must serve before an old one goes, such as 90s or 5m. Default: 0.
         canary: Move only this many replicas to the release, until `promote` or `rollback`.
         reload: Keep the servers, and give each the version through its runtime's `on_load`.
+        restart: Replace every replica, within the limits of a roll, so that all run the runtime as it now is.
         delete: Remove the deployment and stop its replicas.
         wait: Return once the count serves as specified and the other replicas have gone. Fail if it halts.
     """
@@ -88,6 +90,7 @@ def scale(
         "min_ready_s": None if min_ready is None else parse_duration("--min-ready", min_ready),
         "canary": canary,
         "reload": reload or None,
+        "restart": restart or None,
         "priority": priority,
         "preemptible": preemptible,
     }

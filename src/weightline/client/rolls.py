@@ -14,7 +14,7 @@ POLL_S = 0.25
 NO_SOURCE_S = 15.0
 """Machines try again sooner than this, so a reason from before a repair has gone by then."""
 
-_release = attrgetter("version", "gpus", "runtime", "params", "labels", "with_versions", "machines", "same")
+release_of = attrgetter("version", "gpus", "runtime", "params", "labels", "with_versions", "machines", "same")
 
 
 def wait_until_settled(
@@ -34,7 +34,7 @@ def wait_until_settled(
     began = read_at = time.monotonic()
     patience = Patience()
     while True:
-        if _release(latest) != _release(asked):
+        if release_of(latest) != release_of(asked):
             message = f"the deployment {asked.name} was given another release meanwhile"
             raise WeightlineError(Code.CONFLICT, message)
         if latest.settled:

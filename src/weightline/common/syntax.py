@@ -4,7 +4,7 @@ import re
 import unicodedata
 
 
-def slip_in_toml(text: str, error: ValueError) -> str:
+def slip_in_toml(text: str, error: Exception) -> str:
     """As `slip_at`. Before Python 3.14, tomllib gives the position only in its message."""
     if not (found := re.search(r"at line (\d+), column (\d+)", str(error))):
         return ""

@@ -193,6 +193,8 @@ class ChangeDeployment(Data, tag=True):
     move: Literal["rollback", "promote"] | None = None
     """In place of `changes`, since only the leader knows the latest record. It needs format 3."""
     asker: Asker | None = None
+    restart: bool = False
+    """Also replaces every present replica. It needs format 5."""
 
 
 class DeleteDeployment(Data, tag=True):

@@ -13,6 +13,8 @@ MIRRORS_LEVEL = 5
 """That of 0.9.0, which brought mirrors."""
 STANDBYS_LEVEL = 5
 """That of 0.9.0, which brought standby replicas."""
+RESTART_LEVEL = 5
+"""That of 0.9.0, which brought `scale --restart`."""
 LEAST_LEVEL = 4
 """That of 0.8.0, the oldest release that may run beside this one. A lower format is raised to it."""
 

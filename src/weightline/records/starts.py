@@ -308,6 +308,8 @@ class Start(Data, tag="start"):
     """It has no requests and is in no list of endpoints, so it may be killed. It needs format 5."""
     ports: dict[str, int] = {}
     """Its server's further ports. If a leader of 0.8.0 drops them, the next one has them from a report."""
+    to_replace: bool = False
+    """Its deployment has been restarted, so it counts as one of an old release. It needs format 5."""
 
     @property
     def waits_from(self) -> float:

@@ -300,6 +300,8 @@ class VersionView(View):
     """A hash of its paths, sizes and SHA-256s, sent along with `files`. A start can state it."""
     mirrored: bool = False
     """Whether two stores have all of it."""
+    keep_labels: dict[str, str] = {}
+    """Only the copies on machines that carry these count towards `keep`."""
     unheard: tuple[str, ...] | UnsetType = UNSET
     """Sent only if a forced retirement has yet to reach these sites."""
     site: ItsSite = UNSET
@@ -339,6 +341,7 @@ class VersionBody(Body):
     copies: int = 0
     part_copies: tuple[int, ...] = ()
     keep: int = 0
+    keep_labels: dict[str, str] = {}
     retired: bool = False
     purged: bool = False
     origin_broken: bool = False
@@ -518,6 +521,8 @@ class DeploymentPatch(Body):
     priority: Priority | UnsetType | None = UNSET
     preemptible: bool | UnsetType | None = UNSET
     reload: bool | UnsetType | None = UNSET
+    restart: bool = False
+    """Whether to replace every present replica, so that all run their runtime as it now stands."""
 
 
 class DeploymentView(View):

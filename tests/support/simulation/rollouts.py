@@ -2,6 +2,7 @@
 
 The judge sees only commits and what really happens on the machines, never the scheduler's memory.
 With `controls`, the operator also uses canaries, `promote`, `rollback` and `min_ready_s`.
+With `restarts`, the deployment is also restarted.
 """
 
 from collections import Counter
@@ -136,6 +137,7 @@ class JudgedFleet(Fleet):
             for start in self.replicas
             if start.spec == deployment.spec
             and start.state is not State.STOPPING
+            and not start.to_replace
             and not (self.is_absent(start) or self.catalog.machines[start.machine].duty is Duty.DRAINING)
         ]
         if deployment.halted:
@@ -199,8 +201,8 @@ class JudgedFleet(Fleet):
 
 
 class Run:
-    def __init__(self, seed: int, controls: bool) -> None:
-        self._controls = controls
+    def __init__(self, seed: int, controls: bool, restarts: bool = False) -> None:
+        self._controls, self._restarts = controls, restarts
         self.rng = rng = Random(seed)
         self.fleet = JudgedFleet(rng.randint(3, 6), rng.choice([2, 4]))
         self._slots = len(self.fleet.catalog.machines) * self.fleet.spec.gpus
@@ -218,6 +220,7 @@ class Run:
         events += [self._retire, self._set_clock, self._fail_over, self._stop_replica, self._compete]
         if self._controls:
             events += [self._canary, self._canary, self._promote, self._roll_back, self._min_ready]
+        events += [self._restart] * 3 * self._restarts
         while fleet.elapsed_s < STORM_S:
             fleet.run(rng.choice([0.25, 1, 4, 20]))
             fleet.disturbed_s = fleet.elapsed_s
@@ -247,6 +250,10 @@ class Run:
 
     def _promote(self) -> None:
         self.fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), move="promote"))
+
+    def _restart(self) -> None:
+        self.fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), restart=True))
+        self.fleet.counts["restarted"] += sum(start.to_replace for start in self.fleet.replicas)
 
     def _roll_back(self) -> None:
         roll_back(self.fleet)
@@ -314,6 +321,8 @@ class Run:
         if deployment.target in usable or (usable and kind_of(deployment.spec) == "mistyped"):
             is_beside_a_dud = deployment.canary and deployment.last_good not in usable
             assert fleet.keeps_count(deployment) or is_beside_a_dud, "count"
+        if usable and all(spec in usable for spec in (deployment.spec, deployment.last_good) if spec):
+            assert not any(start.to_replace for start in fleet.replicas), "the restart did not finish"
         if deployment.canary and len(usable) == 2:
             moved = sum(start.spec == deployment.spec for start in fleet.running())
             assert moved == min(deployment.canary, deployment.replicas), "the canary did not settle"
@@ -338,14 +347,20 @@ def roll_back(fleet: JudgedFleet) -> None:
         assert not (after.halted or after.canary)
 
 
-def simulate_rollouts(seed: int, controls: bool = False) -> Counter[str]:
+def simulate_rollouts(seed: int, controls: bool = False, restarts: bool = False) -> Counter[str]:
     """Raises on the first broken invariant. Returns counts of what happened."""
-    run = Run(seed, controls)
+    run = Run(seed, controls, restarts)
     try:
         return run.play()
     except Exception as error:
         error.add_note(
             f"seed {seed}, at {run.fleet.elapsed_s} s, {run.fleet.catalog.deployments.get('chat')}: "
-            f"python -m tests.simulation --rollouts --first {seed} --seeds 1{' --controls' * controls}"
+            f"python -m tests.simulation --{'restarts' if restarts else 'rollouts'} --first {seed} --seeds 1"
+            + " --controls"
+            * controls
         )
         raise
+
+
+def simulate_restarts(seed: int, controls: bool = False) -> Counter[str]:
+    return simulate_rollouts(seed, controls, restarts=True)

@@ -18,6 +18,7 @@ from weightline.client import State
 from weightline.controller.api import access, changes
 from weightline.controller.api.routes import Lane, Route
 from weightline.controller.api.server import ROUTES
+from weightline.records.views import DeploymentBody, DeploymentView
 
 NAMING = {"version", "base", "with", "deployment", "id", "ids", "name"}
 NAMING_NOTHING = {
@@ -29,6 +30,9 @@ NAMING_NOTHING = {
     *("used_within_s", "dry_run", "max_surge", "max_unavailable", "drain_s", "min_ready_s", "canary"),
     *("reload", "create", "alias", "attached", "filter", "window_s", "search", "show", "before"),
     "digest",  # It is compared only with that of the version, which is checked.
+    *("restart", "keep_labels", "published_from", "published_by"),
+    # What only a deployment's reply has is ignored when that is put back.
+    *{*DeploymentView.__struct_encode_fields__} - {*DeploymentBody.__struct_encode_fields__, "name"},
     "focus",  # Like a search, it finds nothing of another team's.
     *("mirrored", "progress", "keep_if_damaged"),
 }

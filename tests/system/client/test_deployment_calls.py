@@ -221,7 +221,7 @@ def test_a_retired_release_is_not_shown_as_the_one_to_go_back_to(cluster, client
     assert "former:1 is retired" in weightline("rollback", "d", cluster=cluster).stderr
 
 
-def test_replicas_of_an_edited_runtime_are_not_up_to_date(client, folder):
+def test_replicas_of_an_edited_runtime_are_not_up_to_date_until_a_restart(cluster, client, folder):
     assert (
         client.wait_for_deployment(client.scale("d", "m:1", 1, runtime="edited"), PATIENCE_S).up_to_date == 1
     )
@@ -230,6 +230,19 @@ def test_replicas_of_an_edited_runtime_are_not_up_to_date(client, folder):
     assert eventually(lambda: client.get_deployment("d").reason).cause == "runtime_changed"
     found = client.get_deployment("d")
     assert (found.serving, found.up_to_date) == (1, 0)
+    restarted = weightline_json("scale", "d", "--restart", "--drain-seconds", 0, "--wait", cluster=cluster)
+    assert (restarted["up_to_date"], restarted["reason"], len(client.releases("d"))) == (1, None, 1)
+    assert "second" in client.logs(client.endpoints("d")[0].id).text
+
+
+def test_what_a_get_gives_can_be_put_back(cluster, client):
+    client.scale("d", "m:1", 0, runtime="pin", labels={"a": "b"}, max_surge=2)
+    http = Http(cluster)
+    read = http("GET", "/v1/deployments/d").body
+    assert http("PUT", "/v1/deployments/d", read).body["etag"] == read["etag"]
+    assert http("PUT", "/v1/deployments/d", read | {"priority": 3}).body["priority"] == 3
+    assert http("PUT", "/v1/deployments/other", read).status == 400
+    assert "`replicas`" in http("PUT", "/v1/deployments/d", read | {"replcas": 1}).body["reason"]["message"]
 
 
 def test_a_canary_is_promoted_and_the_release_rolled_back(cluster, client):

@@ -1,6 +1,12 @@
 """One method for each call of the HTTP API, in a module for each subject."""
 
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from weightline.client.applying import Applying
 from weightline.client.calls.attachments import AttachmentCalls
+from weightline.client.calls.base import AnyPath
 from weightline.client.calls.deployments import DeploymentCalls
 from weightline.client.calls.endpoints import EndpointCalls
 from weightline.client.calls.fleet import FleetCalls
@@ -9,6 +15,8 @@ from weightline.client.calls.sites import SiteCalls
 from weightline.client.calls.starts import StartCalls
 from weightline.client.calls.teams import TeamCalls
 from weightline.client.calls.versions import VersionCalls
+from weightline.client.differences import Difference, Present, compare
+from weightline.client.fleet_file import SECTIONS, FleetFile, as_text
 
 
 class Client(
@@ -27,3 +35,35 @@ class Client(
     Every failure is a WeightlineError. CATALOG_UNAVAILABLE from a call that changes something means
     that the outcome is unknown.
     """
+
+    def apply(
+        self,
+        path: AnyPath,
+        *,
+        dry_run: bool = False,
+        prune: bool = False,
+        force: bool = False,
+        wait: bool = False,
+        on_plan: Callable[[list[Difference]], None] = lambda _: None,
+    ) -> list[Difference]:
+        """Makes the cluster match a TOML file, or `-` for standard input, and returns the differences.
+
+        `on_plan` gets them before anything is changed.
+        """
+        is_piped = path == "-"
+        content = sys.stdin.buffer.read() if is_piped else Path(path).read_bytes()
+        file, present = FleetFile("the input" if is_piped else str(path), content), Present(self)
+        on_plan(differences := compare(file, present, prune, force))
+        if not dry_run:
+            (applying := Applying(file, present)).make(differences)
+            if wait:
+                applying.wait()
+        return differences
+
+    def export(self, *, replicas: bool = True) -> str:
+        """The file that describes the cluster. Without `replicas`, it leaves the counts to autoscalers."""
+        entries = Present(self).entries(SECTIONS)
+        for place in () if replicas else entries:
+            if place[-2] == "deployments":
+                del entries[place]["replicas"]
+        return as_text(entries)

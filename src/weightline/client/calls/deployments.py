@@ -67,7 +67,10 @@ class DeploymentCalls(StartCalls):
     def update_deployment(
         self, name: str, *, if_match: str | None = None, create: bool = False, **changes: object
     ) -> views.DeploymentView:
-        """Changes only the given arguments of `scale`. None gives the default, or removes a param."""
+        """Changes only the given arguments of `scale`. None gives the default, or removes a param.
+
+        `restart=True` also replaces every replica, so that all run their runtime as it now stands.
+        """
         path = f"/v1/deployments/{segment(name)}" + ("?create=true" if create else "")
         if "with_versions" in changes:
             changes["with"] = changes.pop("with_versions")

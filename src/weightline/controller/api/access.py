@@ -76,7 +76,7 @@ async def confine(api: Api, route: Route, viewer: Viewer, arguments: dict[str, A
 def _to_own(route: Route, parts: list[dict[str, Any]]) -> Iterator[str]:
     in_path = parts[0]
     if route.path.startswith(_OWNED_PATHS) and not _gives_up_a_key(route, in_path["name"]):
-        yield in_path["name"]
+        yield from filter(None, (part.get("name") for part in parts))
     # A publisher's first read states the terms of the version that it is about to upload.
     is_to_publish = "request" in in_path and TERMS_HEADER in in_path["request"].headers
     if "version" in in_path and (route.method != "GET" or is_to_publish):

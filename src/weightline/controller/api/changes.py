@@ -82,6 +82,7 @@ _DETAILS = (
     "role",
     "team",
     "force",
+    "restart",
     *("runtime", "machines", "same", "reload", "max_surge", "max_unavailable", "min_ready_s", "drain_s"),
     *("with", "params", "labels"),
 )

@@ -1,8 +1,9 @@
 """Calls about deployments."""
 
 from collections.abc import Iterable
+from typing import TYPE_CHECKING, Annotated, Any
 
-from msgspec import UNSET
+from msgspec import UNSET, Meta, defstruct
 from msgspec.structs import asdict, replace
 
 from weightline.controller.api.context import Api
@@ -13,13 +14,15 @@ from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.records.commands import Asker, ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
-from weightline.records.names import check_deployment
+from weightline.records.levels import RESTART_LEVEL, require_format
+from weightline.records.names import check_deployment, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import (
     Body,
     DeploymentBody,
     DeploymentPatch,
     DeploymentView,
+    Name,
     Page,
     ReleaseView,
     StartView,
@@ -32,6 +35,25 @@ routes = Routes()
 
 class PatchQuery(Body):
     create: bool = False
+
+
+if TYPE_CHECKING:
+
+    class PutBody(DeploymentBody):
+        name: str | None = None
+
+else:
+    _IGNORED = Annotated[Any, Meta(extra_json_schema={"readOnly": True})]
+    _SHOWN = [
+        name for name in DeploymentView.__struct_fields__ if name not in DeploymentBody.__struct_fields__
+    ]
+    PutBody = defstruct(
+        DeploymentBody.__name__,
+        [(name, Name | None if name == "name" else _IGNORED, None) for name in _SHOWN],
+        bases=(DeploymentBody,),
+        module=DeploymentBody.__module__,
+        namespace={"__doc__": DeploymentBody.__doc__},
+    )
 
 
 @routes("GET /v1/deployments", "read", Lane.LIST)
@@ -74,16 +96,19 @@ async def list_releases(api: Api, name: str) -> Page[ReleaseView]:
 async def set_deployment(
     api: Api,
     name: str,
-    body: DeploymentBody,
+    body: PutBody,
     key: str | None,
     if_match: IfMatch,
     viewer: Viewer = WHOLE_FLEET,
 ) -> DeploymentView:
     """Keep a number of replicas running. Changing the release begins a roll.
 
+    A reply can be put back. The fields that only it has are ignored, but `name` must be that of the URL.
     With an If-Match header, the answer is 412 unless it holds the deployment's present `etag`.
     """
     check_deployment(name)
+    if body.name and body.name != name:
+        raise WeightlineError(Code.BAD_REQUEST, f"the URL names {name}, the body {shown(body.name)}")
     limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s, body.min_ready_s or None)
     limits.check()
     command = SetDeployment(name, spec_of(body), body.replicas, limits, if_match, body.canary, body.reload)
@@ -108,11 +133,13 @@ async def change_deployment(
         check_deployment(name)
     fields = asdict(body)
     del fields["key"]
+    if restart := fields.pop("restart"):
+        require_format(api.core.catalog.format, RESTART_LEVEL, "`restart`")
     if isinstance(body.params, dict):
         fields["params"] = {
             param: None if value is None else str(value) for param, value in body.params.items()
         }
-    command = ChangeDeployment(name, DeploymentChanges(**fields), query.create, if_match)
+    command = ChangeDeployment(name, DeploymentChanges(**fields), query.create, if_match, restart=restart)
     return await _write(api, viewer, command, body.key, key)
 
 

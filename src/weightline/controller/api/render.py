@@ -181,6 +181,7 @@ class Renderer:
             published_at=version.published_at,
             copies=self._state.count_copies(version.name),
             keep=version.keep,
+            keep_labels=version.keep_labels,
             retired=version.retired,
             purged=version.purged,
             origin_broken=version.origin_broken,
@@ -323,10 +324,11 @@ class Renderer:
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
         counts = Counter(start.state for start in starts)
         serving = list(filter(self.is_confirmed, starts))
-        as_specified = [start for start in serving if start.spec == spec]
+        staying = [start for start in serving if not start.to_replace]
+        as_specified = [start for start in staying if start.spec == spec]
         pending = sum(not self._is_out_of_reach(deployment, start) for start in starts)
         moved = min(deployment.replicas, deployment.canary or deployment.replicas)
-        kept = sum(start.spec == deployment.last_good != spec for start in serving)
+        kept = sum(start.spec == deployment.last_good != spec for start in staying)
         is_as_planned = (len(as_specified), kept) == (moved, deployment.replicas - moved)
         previous = self._previous_release(deployment)
         has_arrived = deployment.has_arrived and not self.is_unknown(deployment)

@@ -131,4 +131,4 @@ def _for_others(api: Api, view: VersionView) -> VersionView:
     """Without what holds only in this site."""
     ruling = api.state.rulings.get(view.version)
     retired, purged = bool(ruling), bool(ruling and ruling.purged)
-    return replace(view, copies=0, keep=0, last_used_at=None, retired=retired, purged=purged)
+    return replace(view, copies=0, keep=0, keep_labels={}, last_used_at=None, retired=retired, purged=purged)

@@ -110,7 +110,7 @@ class Census:
 
     def _is_wanted(self, start: Start) -> bool:
         is_new = start.name == self._deployment.retry if self.plan.is_retry else start.spec == self.plan.new
-        return (is_new or self.plan.holds) and not self.is_drained(start)
+        return (is_new or self.plan.holds) and not (start.to_replace or self.is_drained(start))
 
     def may_return(self, start: Start) -> bool:
         """Whether an absent replica would be of use if its machine came back."""
@@ -137,7 +137,8 @@ class Census:
 
     def must_go(self, start: Start) -> bool:
         """Whether this old replica is to be replaced even if the new release never serves."""
-        return (self.plan.is_partial and start.spec != self.plan.good) or self.is_drained(start)
+        is_good = start.spec == self.plan.good and not start.to_replace
+        return (self.plan.is_partial and not is_good) or self.is_drained(start)
 
     def is_young(self, start: Start) -> bool:
         """Whether it is of the new release and serves, but has yet to do so for `min_ready_s`."""

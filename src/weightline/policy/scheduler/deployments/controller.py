@@ -277,10 +277,13 @@ class Deployments:
         is_set_again = deployment.stale and "version" in deployment.named
         if deployment.canary and (not deployment.unknown_since if is_set_again else moves):
             desired.check_canary(cache, deployment)
+        restarts = isinstance(command, ChangeDeployment) and command.restart
         if command.asker:
-            desired.check_access(cache, command.asker, known, deployment)
+            desired.check_access(cache, command.asker, None if restarts else known, deployment)
         if objection := self._quotas.objection(deployment := self._with_grant(deployment, known)):
             raise WeightlineError.of(objection)
+        if restarts:
+            desired.restart(cache, deployment)
         if not deployment.restored or {"priority", "preemptible"} & {*deployment.named}:
             ranking.rank_replicas(cache, deployment)
         desired.write(cache, deployment)

@@ -98,6 +98,16 @@ def check_access(cache: SchedulerCache, asker: Asker, known: Deployment | None, 
         raise WeightlineError(Code.FORBIDDEN, message, "not_its_own")
 
 
+def restart(cache: SchedulerCache, deployment: Deployment) -> None:
+    """It makes no release, so `rollback` still goes where it did."""
+    if deployment.restored or deployment.unknown_since:
+        raise release_unknown(deployment)
+    refuse_if_retired(cache, deployment.target)
+    for start in list(cache.state.starts_of_deployment[deployment.name].values()):
+        if start.state is not State.STOPPING:
+            cache.write(replace(start, to_replace=True))
+
+
 def write(cache: SchedulerCache, deployment: Deployment) -> None:
     """Gives a wish that has changed a new revision."""
     known = cache.state.deployments.get(deployment.name)

@@ -79,7 +79,7 @@ def _trouble(
     if outdated := sum(start.name in health.outdated for start in census.current):
         message = (
             f"{outdated} of its replicas began before their runtime was last edited; "
-            "stop them one at a time to have them replaced"
+            "`scale --restart` replaces them"
         )
         return Reason(Code.CONFLICT, message, "runtime_changed")
     return None

@@ -126,7 +126,7 @@ class Rollout:
             deployment, replicas, self._bar_to_retry is None, self.failures.may_displace(deployment)
         )
         ready_s = deployment.limits.min_ready_s or 0.0
-        if ready_s > plan.ready_s and any(is_drained(self._cache.state, start) for start in replicas):
+        if ready_s > plan.ready_s and any(s.to_replace or is_drained(self._cache.state, s) for s in replicas):
             plan = dataclasses.replace(plan, ready_s=ready_s)
         self._plan = plan
         census = self._census = Census(context, self._ages, deployment, plan)

@@ -1,0 +1,183 @@
+"""`apply` and `export` on a real cluster."""
+
+import json
+
+import pytest
+
+from tests.support.clusters.local import PATIENCE_S, eventually, publish, weightline, weightline_json
+from tests.support.clusters.teams import client_with
+from tests.support.servers.adapter_server import write_runtimes
+from weightline.client import Code, WeightlineError
+
+FLEET = """
+[teams.ours]
+gpus = 4
+
+[deployments.chat]
+version = "m:1"
+replicas = 1
+runtime = "web"
+drain_s = 0
+attachments.sql = { version = "lora:1" }
+
+[deployments."ours/idle"]
+version = "wide:1"
+runtime = "pin"
+same = "rack"
+min_ready_s = 0
+labels = { a = "b", c = "d" }
+params = { n = 1 }
+
+[keep."m:2"]
+copies = 1
+
+[retain.m]
+last = 5
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(shared_up, tmp_path_factory):
+    cluster = shared_up(
+        controllers=1, machines=1, runtimes=write_runtimes(tmp_path_factory.mktemp("runtimes"))
+    )
+    for version in ("m:1", "m:2", "lora:1", "old:1"):
+        publish(cluster, version, size=1000, warm=0)
+    publish(cluster, "wide:1", size=1000, warm=0, gpus=2)
+    with cluster.client() as client:
+        client.retire("old:1")
+    return cluster
+
+
+@pytest.fixture
+def file(tmp_path):
+    def holding(text):
+        (path := tmp_path / "fleet.toml").write_text(text)
+        return path
+
+    return holding
+
+
+@pytest.fixture
+def client(cluster, file):
+    with cluster.client() as client:
+        yield client
+        client.apply(file("[deployments]\n[keep]\n[retain]"), prune=True, force=True, wait=True)
+        assert not [*client.starts(state="live"), *client.deployments(), *client.retention()]
+
+
+def done(differences):
+    return [f"{each.action} {'.'.join(each.place)}" for each in differences]
+
+
+def test_a_file_is_applied_once_and_so_is_what_export_prints(cluster, client, file):
+    planned = weightline("apply", "-f", file(FLEET), "--dry-run", cluster=cluster).stdout
+    assert 'create deployments.chat\n    version = "m:1"' in planned and not list(client.deployments())
+    assert len(weightline_json("apply", "-f", file(FLEET), "--wait", cluster=cluster)["items"]) >= 5
+    assert client.get_deployment("chat").serving == client.get_attachment("chat", "sql").attached == 1
+    assert (client.get_deployment("ours/idle").replicas, client.get_version("m:2").keep) == (0, 1)
+    writes = list(client.changes())
+    exported = weightline("export", cluster=cluster).stdout
+    assert client.apply(file(FLEET), prune=True) == client.apply(file(exported), prune=True, wait=True) == []
+    assert list(client.changes()) == writes
+    client.apply(file("[deployments]\n[keep]\n[retain]"), prune=True, force=True)
+    client.apply(file(exported))
+    assert client.export() == exported
+
+
+def test_what_is_left_out_is_the_default_but_the_count_stays(client, file):
+    entry = '[deployments.d]\nruntime = "pin"\ndrain_s = 0\n'
+    client.apply(file(f'{entry}version = "m:1"\ngpus = 1\npriority = 2\nlabels = {{ a = "b", c = "d" }}'))
+    client.update_deployment("d", replicas=2)
+    path = file(f'{entry}version = "wide:1"\nlabels.a = "b"')
+    client.apply(path, on_plan=lambda _: client.update_deployment("d", replicas=3))
+    found = client.get_deployment("d")
+    assert (found.replicas, found.gpus, found.priority, found.labels) == (3, 2, 0, {"a": "b"})
+    assert client.apply(path) == [] and "replicas" not in client.export(replicas=False)
+
+
+def test_a_canary_in_the_file_does_not_undo_its_promotion(client, file):
+    entry = '[deployments.d]\nruntime = "pin"\ndrain_s = 0\nreplicas = 2\ngpus = 0\ncanary = 1\nversion = '
+    client.apply(file(f'{entry}"m:1"'), wait=True)
+    client.apply(path := file(f'{entry}"m:2"'), wait=True)
+    assert sorted(each.version for each in client.endpoints("d")) == ["m:1", "m:2"]
+    assert client.apply(path) == []
+    client.wait_for_deployment(client.promote("d"), PATIENCE_S)
+    assert client.apply(path) == []
+
+
+@pytest.mark.parametrize(
+    ("right", "wrong", "said"),
+    [
+        (
+            '"wide:1"',
+            '"wide:9"',
+            'line 13, deployments."ours/idle".version: there is no version called wide:9',
+        ),
+        ('"wide:1"', '"wide"', "line 13, .* no tag"),
+        ('"lora:1"', '"old:1"', "line 10, .* retired"),
+        ('"pin"', '"pim"', "line 14, .* no machine has a runtime"),
+        ('"m:2"', '"m:3"', "line 20, .* no version"),
+        ("copies = 1", 'copies = 1\nlabels.a = "b"', "line 20, .* labels"),
+        ("drain_s = 0", "max_surge = 0", "line 5, .* no roll could begin"),
+        ("drain_s = 0", 'with.draft = "m:7"', "line 9, .* no version"),
+    ],
+)
+def test_a_mistake_that_only_the_cluster_can_show_changes_nothing(client, file, right, wrong, said):
+    writes = list(client.changes())
+    with pytest.raises(WeightlineError, match=said):
+        client.apply(file(FLEET.replace(right, wrong)))
+    assert list(client.changes()) == writes
+
+
+def test_prune_says_what_goes_and_distrusts_a_short_file(cluster, client, file):
+    entries = [f'[deployments.d{n}]\nversion = "m:1"\n' for n in range(8)]
+    client.apply(file("".join(entries) + '[keep."m:1"]\ncopies = 1'))
+    for short in ("", "# A fleet\n", "[deployments]\n", "".join(entries[:3])):
+        assert weightline("apply", "-f", file(short), "--prune", cluster=cluster).returncode == 1
+    assert client.apply(path := file("".join(entries[:7]))) == []
+    assert done(client.apply(path, prune=True, dry_run=True)) == ["delete deployments.d7"]
+    assert len(list(client.deployments())) == 8
+    assert weightline("apply", "-f", path, "--prune", cluster=cluster).stdout == "delete deployments.d7\n"
+    assert (len(list(client.deployments())), client.get_version("m:1").keep) == (7, 1)
+
+
+def test_a_teams_token_exports_and_prunes_only_what_is_its_own(cluster, client, file):
+    client.apply(file(FLEET))
+    team = client_with(cluster, client.make_token("ours-git", "admin", team="ours").token)
+    exported = team.export()
+    assert "ours/idle" in exported and "chat" not in exported and "m:2" not in exported
+    assert team.apply(file(exported), prune=True) == []
+    own = '[keep]\n[retain]\n[deployments."ours/new"]\nversion = "m:1"\n'
+    with pytest.raises(WeightlineError, match=r"line 5, deployments.chat: .* ours/") as refusal:
+        team.apply(file(f'{own}[deployments.chat]\nversion = "m:1"'), prune=True)
+    assert refusal.value.reason.code is Code.FORBIDDEN
+    changed = team.apply(file(own), prune=True)
+    assert done(changed) == ["create deployments.ours/new", "delete deployments.ours/idle"]
+    assert [each.name for each in client.deployments()] == ["chat", "ours/new"]
+    assert client.get_version("m:2").keep == 1
+
+
+def test_a_refused_write_stops_it_before_any_deletion(cluster, client, file):
+    client.apply(file('[deployments.old]\nversion = "m:1"'))
+    text = '[deployments.d]\nversion = "m:1"\nruntime = "pin"\npreemptible = true'
+    result = weightline("apply", "-f", file(text), "--prune", "--json", cluster=cluster)
+    assert "line 1, deployments.d: " in result.stderr and "0 of 2 changes" in result.stderr
+    assert len(json.loads(result.stdout)["items"]) == 2 and client.get_deployment("old")
+
+
+def test_a_rule_says_what_it_would_purge_and_spares_what_the_file_needs(cluster, client, file):
+    for tag in range(3):
+        publish(cluster, f"run:{tag}", size=1000, warm=0)
+    path = file('[retain.run]\nlast = 1\n[deployments.d]\nversion = "run:0"')
+    assert sorted(client.apply(path, dry_run=True)[0].purges) == ["run:0", "run:1"]
+    client.apply(path)
+    eventually(lambda: client.get_version("run:1").purged)
+    assert not client.get_version("run:0").retired
+
+
+def test_the_wait_fails_for_a_deployment_that_cannot_serve_even_if_nothing_differs(client, file):
+    path = file('[deployments.d]\nversion = "m:1"\nreplicas = 1\ngpus = 64')
+    client.apply(path)
+    with pytest.raises(WeightlineError, match=r"line 1, deployments.d: "):
+        client.apply(path, wait=True)
