@@ -19,7 +19,7 @@ from weightline.records.reasons import Code, WeightlineError
 COMMANDS = {
     "Try it": {"lab": "demo up down fault bench", "simulate": "simulate workload"},
     "Models": {
-        "publish": "publish purge",
+        "publish": "publish pull purge",
         "versions": "versions copies warm retire verify",
         "retention": "retain",
     },

@@ -1,4 +1,4 @@
-"""The `publish` and `purge` commands, which put a version's bytes into the origin and delete them."""
+"""The `publish`, `pull` and `purge` commands, which write, read and delete a version at the origin."""
 
 import sys
 from collections.abc import Callable, Iterator
@@ -193,6 +193,24 @@ def _division(machines: int, parts: Parts, sizes: dict[str, int]) -> Iterator[st
         )
     elif machines > 1:
         yield f"A replica spans {machines} machines, and each gets every file."
+
+
+def pull(version: str, dir: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """Download a version into a folder, and verify it. Repeat the command to resume.
+
+    Parameters
+    ----------
+    version
+        NAME:TAG.
+    dir
+        The folder. It gets no file until all are verified, and nothing in it is replaced.
+    """
+    with Client.from_file(cluster) as client, _progress_bar(True) as on_progress:
+        saved = client.pull(version, dir, on_progress=on_progress)
+    if json:
+        return print_json(saved)
+    files = f"{len(saved.files)} file{'s' * (len(saved.files) != 1)}"
+    return print(f"{dir} has {saved.version}: {files}, {format_bytes(saved.bytes)}, verified.")
 
 
 def purge(

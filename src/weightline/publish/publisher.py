@@ -9,6 +9,7 @@ from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Se
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from functools import partial
+from pathlib import Path
 from typing import Any, TypeVar
 from weakref import WeakSet
 
@@ -25,6 +26,7 @@ from weightline.publish.checking import Check
 from weightline.publish.deltas.options import choose_base
 from weightline.publish.division import Divider, Division, PartsTable
 from weightline.publish.plan import PublishPlan
+from weightline.publish.pulling import pull
 from weightline.publish.upload import PublishProgress, upload
 from weightline.records.mirrors import Mirror, MirrorView
 from weightline.records.names import check_version, shown
@@ -45,7 +47,7 @@ log = logging.getLogger(__name__)
 
 
 class Publisher:
-    """Uploads sources to the origin.
+    """Uploads sources to the origin, and downloads versions from it.
 
     It keeps its connections between calls, and several threads may use one.
     """
@@ -140,15 +142,7 @@ class Publisher:
             given if isinstance(given, str) else list(map(os.fspath, given))
             for given in (include, exclude, accept)
         )
-        present = (
-            Mirror(m.name, m.url, m.options, m.places, (), m.replicated, epoch=m.epoch)
-            for m in mirrors()
-            if m.state != "away"
-        )
-        stores = self._origin.with_mirrors(
-            each for each in present if each.epoch or each.admits(terms.only_in)
-        )
-        self._mirrors.update(stores.mirrors)
+        stores = self._stores_for(terms.only_in, (each for each in mirrors() if each.state != "away"))
         attempts_left = _ATTEMPTS
         plans: list[PublishPlan] = []
 
@@ -196,6 +190,25 @@ class Publisher:
             else:
                 _tell_of_other_folders(result, folders)
                 return result
+
+    def pull(
+        self,
+        saved: VersionView,
+        folder: str | os.PathLike[str],
+        mirrors: Iterable[MirrorView],
+        on_progress: Callable[[PublishProgress], None] | None,
+    ) -> None:
+        stores = self._stores_for(saved.only_in, (each for each in mirrors if each.state != "removed"))
+        place = Path(os.path.abspath(os.path.expanduser(folder)))
+        _run(pull(stores, saved.version, saved.digest or "", place, on_progress))
+
+    def _stores_for(self, only_in: tuple[str, ...], mirrors: Iterable[MirrorView]) -> Stores:
+        records = (
+            Mirror(m.name, m.url, m.options, m.places, (), m.replicated, epoch=m.epoch) for m in mirrors
+        )
+        stores = self._origin.with_mirrors(each for each in records if each.epoch or each.admits(only_in))
+        self._mirrors.update(stores.mirrors)
+        return stores
 
 
 def _commit_patiently(commit: Callable[[], VersionView]) -> VersionView:

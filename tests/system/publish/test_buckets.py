@@ -174,7 +174,7 @@ async def test_a_prefix_is_taken_as_typed(s3, bucket, origin):
         await upload(f"s3://{bucket}/a//b", origin.writer())
 
 
-def test_agents_fetch_a_version_that_was_published_in_place(s3, versioned, up):
+def test_agents_fetch_a_version_that_was_published_in_place(s3, versioned, up, tmp_path):
     s3.put(f"{versioned}/m/w", noise(20 * MIB))
     cluster = up(machines=2)
     weightline_json("publish", "m:1", f"s3://{versioned}/m", "--in-place", "--warm", 0, cluster=cluster)
@@ -182,6 +182,8 @@ def test_agents_fetch_a_version_that_was_published_in_place(s3, versioned, up):
     run_replicas(cluster, "m:1", 2, gpus=8)
     copies = weightline_json("copies", cluster=cluster)["items"]
     assert [Path(copy["path"], "w").read_bytes() == noise(20 * MIB) for copy in copies] == [True, True]
+    weightline_json("pull", "m:1", tmp_path / "pulled", cluster=cluster)
+    assert (tmp_path / "pulled" / "w").read_bytes() == noise(20 * MIB)
 
 
 def test_a_cluster_runs_on_a_bucket_by_a_change_of_url(s3, bucket, up):

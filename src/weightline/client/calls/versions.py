@@ -127,6 +127,22 @@ class VersionCalls(MirrorCalls):
                 **options,
             )
 
+    def pull(
+        self, version: str, folder: AnyPath, *, on_progress: "Callable[[PublishProgress], None] | None" = None
+    ) -> views.VersionView:
+        """Downloads a version from the origin or a mirror, and verifies it. A second call resumes the first.
+
+        The folder gets no file until all are verified, and nothing in it is replaced.
+        """
+        saved = self.get_version(version)
+        if saved.purged:
+            raise WeightlineError(Code.VERSION_RETIRED, f"{version} has been purged, so its files are gone")
+        if saved.digest is None:
+            raise WeightlineError(Code.CONFLICT, "`pull` needs controllers of 0.9.0", "upgrade_unfinished")
+        with self._with_a_pass(publisher := self._publisher):
+            publisher.pull(saved, folder, self._mirrors_to_write(), on_progress)
+        return saved
+
     def save_version(
         self,
         version: str,
@@ -225,7 +241,7 @@ class VersionCalls(MirrorCalls):
         reach = self._access.current()
         cluster, settings = reach.cluster, (reach.cluster, reach.authorities)
         if cluster.origin is None:
-            raise WeightlineError(Code.BAD_CONFIG, "publishing needs a cluster file that names the `origin`")
+            raise WeightlineError(Code.BAD_CONFIG, "this needs a cluster file that names the `origin`")
         token = cluster.origin_token or cluster.token
         given = self._origin_pass() or token
         if self._publishing is None or self._publishing[1] != settings:
