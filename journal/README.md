@@ -94,6 +94,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [agent-threads](agent-threads.md) | An agent's threads and memory | Its reading of the origin, by origin-reader |
 | [giving-up-private-copies](giving-up-private-copies.md) | Freeing a server's private files without taking them from it | |
 | [who-is-shielded](who-is-shielded.md) | Which readers may start before the disk is read | |
+| [one-pass](one-pass.md) | One read of a large copy for each start, and reading a fetch back as it arrives | |
 | [no-lock-outlasts-its-holders](no-lock-outlasts-its-holders.md) | Why the deaths of both page lockers stay a limit | |
 | [caches-stay-shared](caches-stay-shared.md) | Which caches servers share, and why overlays were taken back | |
 | [proving-what-vllm-loads](proving-what-vllm-loads.md) | Checking a reload or an adapter inside vLLM | |

@@ -144,6 +144,49 @@ def test_no_server_is_offered_where_it_could_meet_old_rot_and_every_lock_ends(se
     assert not any(job for job in agent.locked)
 
 
+def disturb_checks(scene: Scene, models: list, rng: Random) -> None:
+    agent = scene.agent
+    scene.now += 0.001
+    match rng.choices(range(7), [6, 8, 3, 1, 1, 1, 6])[0]:
+        case 0 if len(scene.starts) < 4:
+            main, *also = rng.sample(models, rng.choice([1, 1, 2]))
+            scene.queue(main, (rng.randrange(16),), also, rng.choice(["direct", "direct", "engine", None]))
+        case 1:
+            follow_reports(scene)
+        case 2:
+            scene.wait(rng.choice([1, 6, 11]))
+        case 3:
+            agent.write_through_mapping(rng.choice(list(SIZES)))
+        case 4:
+            agent.rot_beneath(rng.choice(list(SIZES)))
+        case 5:
+            agent.can_lease = rng.random() < 0.8
+        case 6:
+            disturb(scene, models, rng)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS // 2))
+def test_a_check_is_carried_only_for_its_own_starts_and_in_time_and_every_lease_ends(seed):
+    rng = Random(seed)
+    picks = [rng.sample(list(SIZES), rng.randint(1, 3)) for _ in range(4)]
+    models = [manifest_of(f"m:{i}", **{name: SIZES[name] for name in names}) for i, names in enumerate(picks)]
+    scene = Scene(memory_bytes=rng.choice([0, 300, 1000]) * MB)
+    agent = scene.agent
+    for _ in range(1200):
+        if agent.chores() and rng.random() < 0.8:
+            rng.choice(agent.chores())()
+        else:
+            disturb_checks(scene, models, rng)
+
+    agent.fetch_error = agent.file_system = None
+    for _ in range(4):
+        scene.wait(70)
+        scene.settle()
+        follow_reports(scene)
+    scene.settle()
+    assert all(start.state is not State.QUEUED for start in scene.starts.values()) and not agent.leased
+
+
 @pytest.mark.parametrize("memory_bytes", [0, 600 * MB])
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_safe_throughout_and_well_again_afterwards(seed, memory_bytes):

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
+from math import inf
 from random import Random
 
 from msgspec.structs import replace
@@ -32,6 +33,8 @@ CHUNK_BYTES = 1 << 20
 READY_TIMEOUT_S = 900.0
 LAUNCH_FOLLOWS_S = 1.0
 """The most time between the end of a check and the launch that relies on it."""
+CARRIED_S = 10.0
+"""The same for a check that a lease has carried, unless its read took longer."""
 READINGS = {
     None: events.Reading(events.Loading.EARLY, checks_itself=True),
     "engine": events.Reading(events.Loading.EARLY),
@@ -49,6 +52,16 @@ def manifest_of(version: str, **sizes: int) -> Manifest:
     """A file's name is also its content: the same name in two versions is a shared file."""
     files = (FileEntry(f"w/{name}", size, name, CHUNK_BYTES, name) for name, size in sorted(sizes.items()))
     return Manifest(1, version, tuple(files))
+
+
+@dataclass
+class LeasedRead:
+    """A read of a file under a lease that nobody has broken since."""
+
+    file: File
+    began_at: float
+    from_disk: bool
+    ended_at: float = inf
 
 
 @dataclass
@@ -142,6 +155,7 @@ class FakeAgent:
     locked: dict[int, set[File]] = field(default_factory=dict)
     """By job. Under 0 are those that an earlier agent's mapper has found to differ on the disk."""
     can_lock: bool = True
+    can_lease: bool = True
     ignores_sigterm: bool = False
     notices: list[actions.AnnounceLeave] = field(default_factory=list)
     slow_preparations: list[events.LaunchPrepared] | None = None
@@ -159,6 +173,8 @@ class FakeAgent:
         self._lost_mounts: set[str] = set()
         self._rotted_at: dict[File, int] = {}
         self._arrived_at: dict[object, int] = {}
+        self._asked_at: dict[object, float] = {}
+        """By start, load or Pod: when the request came after which its files must have been read."""
         self.restart()
 
     def restart(self) -> None:
@@ -173,6 +189,9 @@ class FakeAgent:
         self._proven: set[File] = set()
         """Mapped files that have been neither written nor dropped from memory since they were hashed."""
         self._disk_hashed_at: dict[File, float] = {}
+        self.leased: dict[int, LeasedRead] = {}
+        self._carried: dict[File, LeasedRead] = {}
+        """What the latest inspection of each file took in place of a read."""
         self.offered: dict[str, tuple[str, ...]] = {}
         self.expected: frozenset[str] = frozenset()
         self.fetches: dict[int, Iterator[None]] = {}
@@ -229,12 +248,16 @@ class FakeAgent:
         launched, doubtful = [], []
         for start in event.starts if isinstance(event, Orders) else ():
             self._arrived_at.setdefault(start.name, next(self._moments))
+            self._asked_at.setdefault(start.name, self.clock())
             for wanted in event.wanted_by(start):
+                self._asked_at.setdefault((start.name, wanted.key), self.clock())
                 self._arrived_at.setdefault((start.name, wanted.key), next(self._moments))
+        if isinstance(event, events.VolumeAsked):
+            self._asked_at.setdefault(event.target, self.clock())
         for action in self.state.handle(event, self.clock()):
             match action:
                 case actions.Inspect():
-                    self.inspections[action.job] = self._inspect(action)
+                    self.inspections[action.job] = self._inspect(action, self.clock())
                 case actions.LockPages():
                     self._to_lock.append(action)
                 case actions.CancelInspection():
@@ -337,6 +360,7 @@ class FakeAgent:
         assert files and all(
             self.clock() - self._hashed_at[file] <= LAUNCH_FOLLOWS_S for file in files.values()
         )
+        self._assert_carried_rightly(files, self._asked_at.pop(target, -inf))
         self.mounts[target] = version, files
         self.tell(events.VolumeMounted(target))
 
@@ -402,6 +426,8 @@ class FakeAgent:
             assert order.is_unwritten or self.disk.find(layout.copy_path(wanted.version)), "given unwritten"
             assert isinstance(event, events.Inspected)
             assert files and {*files.values()} <= {*map(self.disk.find, event.sound)}, "given unchecked"
+        if wanted.goal is Goal.LOADED:
+            self._assert_carried_rightly(files, self._asked_at[order.start_id, wanted.key])
         load = loads[wanted.key] = loads.pop(wanted.key, None) or ServerLoad(wanted, files, False)
         load.asked, load.unconfirmed, load.reason = wanted, order.unconfirmed, load.reason or order.failure
         assert order.unconfirmed or not self._old_rot(order.start_id, wanted.key), "given on rot"
@@ -444,6 +470,7 @@ class FakeAgent:
 
     def end_server(self, start_id: str) -> None:
         self._crashed[start_id] = self.servers.pop(start_id).start
+        self._asked_at[start_id] = self.clock()
         self.hooks = [run for run in self.hooks if run[0] != start_id]
         self.tell(events.ServerExited(start_id, Reason(Code.SERVER_EXITED, "it exited")))
 
@@ -456,8 +483,26 @@ class FakeAgent:
                 self._squeezed.add(file)
                 if not silently:
                     self.disk.write(path, file.content)
-                    self._hashed_at.pop(file, None)
-                    self._intruded.add(file)
+                    self._break_leases(file)
+
+    def write_through_mapping(self, digest: str) -> None:
+        """It moves no time stamp, so only a lease shows it. To a file that has none, it is like rot."""
+        self.corrupt(digest, silently=True)
+        leased = {read.file for read in self.leased.values()}.union(*self._targets.values())
+        for path, file in self.disk.files().items():
+            if path.endswith(f"/w/{digest}") and file in leased:
+                self._break_leases(file)
+
+    def _break_leases(self, file: File) -> None:
+        self._hashed_at.pop(file, None)
+        self._intruded.add(file)
+        self.leased = {number: read for number, read in self.leased.items() if read.file is not file}
+
+    def _assert_carried_rightly(self, files: dict[str, File], asked_at: float) -> None:
+        for read in filter(None, map(self._carried.get, files.values())):
+            assert read.began_at >= asked_at, "given on a read from before its request"
+            most_s = max(CARRIED_S, read.ended_at - read.began_at)
+            assert self.clock() <= read.ended_at + most_s, "given on a read that was too long ago"
 
     def rot_beneath(self, digest: str) -> None:
         files = {file for path, file in self.disk.files().items() if path.endswith(f"/w/{digest}")}
@@ -562,6 +607,7 @@ class FakeAgent:
         assert {*files.values()} <= self._hashed_at.keys(), "launched on bytes that were not checked"
         oldest = min(self._hashed_at[file] for file in files.values())
         assert self.clock() - oldest <= LAUNCH_FOLLOWS_S, "launched on bytes that were checked too long ago"
+        self._assert_carried_rightly(files, self._asked_at[start.name])
         if start.spec.runtime == "direct":
             oldest = min(self._disk_hashed_at[file] for file in files.values())
             assert self.clock() - oldest <= LAUNCH_FOLLOWS_S, "launched on a disk that was not checked"
@@ -603,6 +649,8 @@ class FakeAgent:
         assert not self.mapped or {*self.mapped.values()} <= {*self.disk.files().values()}, (
             "deleted but mapped"
         )
+        leased = {read.file for read in self.leased.values()}
+        assert not leased or leased <= {*self.disk.files().values()}, "deleted but leased"
         locked = set().union(*(files for job, files in self.locked.items() if job))
         assert not locked or locked <= {*self.disk.files().values()}, "deleted but locked"
         waiting = self.state.holdings.versions(UNLAUNCHED)
@@ -636,6 +684,7 @@ class FakeAgent:
             case actions.Unmap():
                 self._unmapped.update(action.numbers)
                 self._proven -= {self.mapped.pop(number, None) for number in action.numbers}
+                self.leased = {n: read for n, read in self.leased.items() if n not in action.numbers}
             case actions.UnlockPages():
                 self._unlocked.add(action.job)
                 self.locked.pop(action.job, None)
@@ -768,15 +817,31 @@ class FakeAgent:
             self.disk.sync([path])
         return self.tell(events.Flushed(order.job))
 
-    def _inspect(self, order: actions.Inspect) -> Iterator[None]:
+    def _inspect(self, order: actions.Inspect, began_at: float) -> Iterator[None]:
         before, verdicts = self.disk.stamps(order.files), {}
-        cold = {}
+        cold, reads, carried = {}, {}, {}
         for path in before:
+            file, number = self.disk.find(path), order.leases.get(path)
+            if (read := self.leased.get(number)) and read.file is file:
+                assert read.from_disk == order.from_disk, "the cache and the disk stood in for each other"
+                verdicts[path], carried[path] = (file, True), read
+                continue
+            if file and number and number not in self._unmapped and self.can_lease:
+                reads[path] = self.leased[number] = LeasedRead(file, began_at, order.from_disk)
             if not order.from_disk and self.disk.find(path) in self.uncached:
                 self.uncached.remove(self.disk.find(path))
                 cold[path] = 0.0
             verdicts[path] = self._hash(order, path)
+            if not verdicts[path][1]:
+                self.leased.pop(number, None)
             yield
+        if carried:
+            yield
+        for path, read in (reads | carried).items():
+            if verdicts[path][1] and self.leased.get(order.leases[path]) is not read:
+                verdicts[path], _ = self._hash(order, path), carried.pop(path, None)
+            read.ended_at = min(read.ended_at, self.clock())
+        self._carried |= {file: carried.get(path) for path, (file, _) in verdicts.items()}
         if not order.from_disk:
             # The last look, which reads again what has been written or dropped meanwhile.
             for path in order.mappings.keys() & verdicts.keys():
@@ -795,7 +860,9 @@ class FakeAgent:
             m.version: fault for f, m in order.copies.items() if (fault := self.disk.folder_fault(m, f))
         }
         stamps, free = self.disk.stamps(paths), self.free()
-        self.tell(events.Inspected(order.job, sound, stamps, faults, free, disk_ages=cold))
+        self.tell(
+            events.Inspected(order.job, sound, stamps, faults, free, disk_ages=cold, carried=(*carried,))
+        )
 
     def _hash(self, order: actions.Inspect, path: str) -> tuple[File | None, bool]:
         file, entry, number = self.disk.find(path), order.files[path], order.mappings.get(path)

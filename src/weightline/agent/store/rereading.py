@@ -20,6 +20,7 @@ from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.disk_blocks import DiskBlocks
 from weightline.agent.store.hasher import Span, hash_span, new_buffer
+from weightline.agent.store.leased_files import LeasedFile
 from weightline.agent.store.residency import BLOCK_BYTES, LOCK_WAIT_S, LOOK_BYTES, BlockHashes, MappedFile
 from weightline.common.cgroups import usable_cores
 from weightline.common.chunks import digest_of
@@ -57,13 +58,15 @@ _READERS = WorkerPool("reread", max(WORKERS, THREADS) - 1)
 _WORKER_SLOTS = threading.Semaphore(WORKERS)
 
 _Hasher = Callable[[Span], bytes | int]
+Proof = MappedFile | LeasedFile
 
 
 class _Reading:
-    """One file in one pass. With a mapping, the blocks that are proven count as hashed."""
+    """One file in one pass. With a mapping or a lease, the blocks that are proven count as hashed."""
 
-    def __init__(self, entry: FileEntry, mapped: MappedFile | None, on_disk: DiskBlocks | None) -> None:
+    def __init__(self, entry: FileEntry, mapped: Proof | None, on_disk: DiskBlocks | None) -> None:
         self.mapped = mapped
+        self.is_carried = isinstance(mapped, LeasedFile) and 1 in mapped.proven.known
         self.on_disk = on_disk
         self.hashes = mapped.proven if mapped else BlockHashes(entry)
         self.fresh = BlockHashes(entry)
@@ -88,6 +91,7 @@ class _Reading:
         """A long pass gives pages time to leave, and a writer time to come."""
         if self.mapped and not self.mapped.refresh():
             self.mapped, self.hashes = None, BlockHashes(self.fresh.entry)
+            self.is_carried = False
             self.fresh.forget()
 
 
@@ -108,6 +112,8 @@ class Pass:
         self.done_bytes = 0
         self.hashed: set[str] = set()
         """The files of which anything was read."""
+        self.carried: set[str] = set()
+        """Those of which it took anything from an earlier read under their leases."""
         self._limiters = [limiter]
         self._since = inf if disk_age_s is None else self.began_at - disk_age_s
         if gently and disk_age_s is None:
@@ -127,7 +133,7 @@ class Pass:
     def chunk_lists(
         self,
         entries: Sequence[tuple[str, FileEntry]],
-        mapped: Mapping[str, MappedFile] = {},
+        mapped: Mapping[str, Proof] = {},
         on_disk: Mapping[str, DiskBlocks] = {},
     ) -> dict[str, bytes]:
         """By path, for those of these files that match their digests. Blocks, and raises OSError.
@@ -140,6 +146,7 @@ class Pass:
         while not self.cancelled and self._hash_lacking(readings):
             for reading in readings.values():
                 reading.look_again()
+        self.carried = {path for path, reading in readings.items() if reading.is_carried}
         lists = {path: bytes(reading.hashes.chunk_list) for path, reading in readings.items()}
         right = {path: lists[path] for path, file in entries if digest_of(lists[path]) == file.digest}
         return {} if self.cancelled else right
@@ -247,7 +254,7 @@ def _in_worker() -> Iterator[_Hasher]:
         yield ask
 
 
-async def inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, MappedFile]) -> Inspected:
+async def inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, Proof]) -> Inspected:
     """`mapped` is by path, as in the order. Raises OSError."""
     try:
         work = partial(_inspect, disk, order, reading, mapped)
@@ -256,7 +263,7 @@ async def inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str
         reading.cancel()
 
 
-def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, MappedFile]) -> Inspected:
+def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, Proof]) -> Inspected:
     reading.done_bytes = 0
     recent = disk.recent_reads
     for path, entry in order.files.items():
@@ -274,11 +281,11 @@ def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, Map
         p: recent.of(entry, before[p]) for p, entry in sized.items() if entry.bytes >= MIN_MAPPED_BYTES
     }
     with ExitStack() as locks:
-        usable = _lock({path: file for path, file in mapped.items() if path in sized}, locks)
         if order.from_disk:
-            _uncover(disk, usable)
-            usable = {}
+            _uncover(disk, _lock({p: mapped[p] for p in sized if p in order.mappings}, locks))
             locks.close()
+        proofs = order.leases if order.from_disk else mapped
+        usable = _lock({path: mapped[path] for path in sized if path in proofs}, locks)
         opened = _open({disk.path(path): file for path, file in usable.items()})
         after = {}
         try:
@@ -311,8 +318,10 @@ def _inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str, Map
     }
     unmappable = tuple(path for path, file in usable.items() if file.unmappable)
     shadowed = tuple(path for path in sound if order.from_disk and _is_shadowed(disk.path(path)))
+    carried = tuple(path for path in sound if disk.path(path) in reading.carried)
+    free, read_bytes = disk.free(), reading.done_bytes
     return Inspected(
-        order.job, sound, stamps, faults, disk.free(), reading.done_bytes, unmappable, shadowed, disk_ages
+        order.job, sound, stamps, faults, free, read_bytes, unmappable, shadowed, disk_ages, carried
     )
 
 
@@ -323,7 +332,7 @@ def _is_shadowed(path: str) -> bool:
     return False
 
 
-def _lock(mapped: Mapping[str, MappedFile], locks: ExitStack) -> dict[str, MappedFile]:
+def _lock(mapped: Mapping[str, Proof], locks: ExitStack) -> dict[str, Proof]:
     """A file that another pass keeps for long is left out, and so is simply hashed."""
     locked, deadline = {}, time.monotonic() + LOCK_WAIT_S
     for path, file in sorted(mapped.items(), key=lambda item: id(item[1])):
@@ -333,7 +342,7 @@ def _lock(mapped: Mapping[str, MappedFile], locks: ExitStack) -> dict[str, Mappe
     return locked
 
 
-def _open(mapped: Mapping[str, MappedFile]) -> dict[str, MappedFile]:
+def _open(mapped: Mapping[str, Proof]) -> dict[str, Proof]:
     opened = {}
 
     def drain(paths: Iterator[str]) -> None:
@@ -346,7 +355,7 @@ def _open(mapped: Mapping[str, MappedFile]) -> dict[str, MappedFile]:
     return opened
 
 
-def _uncover(disk: Disk, mapped: Mapping[str, MappedFile]) -> None:
+def _uncover(disk: Disk, mapped: Mapping[str, Proof]) -> None:
     """Without direct reads the disk is reached by dropping the cache, which spares pages that are mapped."""
     for path, mapping in mapped.items():
         with suppress(OSError), files.open_file(disk.path(path)) as file:

@@ -17,8 +17,9 @@ from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.filling import Filling
 from weightline.agent.store.flushing import Flush
+from weightline.agent.store.leased_files import LeasedFile
 from weightline.agent.store.page_locks import PageLock, has_memory_for, is_memory_short
-from weightline.agent.store.rereading import Pass, inspect
+from weightline.agent.store.rereading import Pass, Proof, inspect
 from weightline.agent.store.residency import MappedFile, Residency
 from weightline.common.chunks import hash_chunks
 from weightline.common.config import AgentConfig
@@ -77,6 +78,7 @@ class Storage:
         self._running: dict[int, asyncio.Task[None]] = {}
         self._inspections: dict[int, Pass] = {}
         self._residency = Residency()
+        self._leased: dict[int, LeasedFile] = {}
         self._page_locks: dict[int, PageLock] = {}
         self._memory_is_short = False
 
@@ -119,7 +121,8 @@ class Storage:
     def inspect(self, order: actions.Inspect) -> None:
         self._inspections[order.job] = Pass(self._limiter, order.from_disk, order.gently, order.disk_age_s)
         mapped = {path: self._residency.file(n, order.files[path]) for path, n in order.mappings.items()}
-        self._tasks.create_task(self._inspect(order, mapped))
+        leased = {p: self._leased.setdefault(n, LeasedFile(order.files[p])) for p, n in order.leases.items()}
+        self._tasks.create_task(self._inspect(order, {**mapped, **leased}))
 
     def lock_pages(self, order: actions.LockPages) -> None:
         files = {n: self._residency.files[n] for n in order.numbers if n in self._residency.files}
@@ -236,7 +239,10 @@ class Storage:
             case actions.EndJob():
                 await self._end(action.job)
             case actions.Unmap():
-                if mapped := [file for n in action.numbers if (file := self._residency.files.pop(n, None))]:
+                held = (
+                    self._residency.files.pop(n, None) or self._leased.pop(n, None) for n in action.numbers
+                )
+                if mapped := [file for file in held if file]:
                     await in_thread("memory", _close_all, mapped, action.uncache)
             case actions.UnlockPages():
                 if page_lock := self._page_locks.pop(action.job, None):
@@ -315,8 +321,10 @@ class Storage:
     def _admit_intruders(self) -> None:
         for filling in self._fillings.values():
             filling.admit_intruders()
+        for file in self._leased.values():
+            file.admit_intruders()
 
-    async def _inspect(self, order: actions.Inspect, mapped: dict[str, MappedFile]) -> None:
+    async def _inspect(self, order: actions.Inspect, mapped: dict[str, Proof]) -> None:
         outcome: events.Event
         try:
             outcome = await inspect(self._disk, order, self._inspections[order.job], mapped)
@@ -331,6 +339,6 @@ def _bytes(mapped: set[MappedFile]) -> int:
     return sum(file.proven.entry.bytes for file in mapped)
 
 
-def _close_all(mapped: list[MappedFile], uncache: bool) -> None:
+def _close_all(mapped: list[Proof], uncache: bool) -> None:
     for file in mapped:
         file.close(uncache)

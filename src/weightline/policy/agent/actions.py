@@ -207,7 +207,7 @@ class Expect(Data):
 
 
 class Unmap(Data):
-    """Lets go of files that were kept in memory. It comes before they are deleted or repaired."""
+    """Lets go of files that were kept in memory or leased. It comes before they are deleted or repaired."""
 
     numbers: tuple[int, ...]
     uncache: bool = False
@@ -288,6 +288,8 @@ class Inspect(Data):
     """Nobody waits for it: leave the disk and the cores to others."""
     disk_age_s: float | None = None
     """With `from_disk`: leave out the blocks that others have read from there since so long ago."""
+    leases: dict[str, int] = {}
+    """The numbers of those to keep a lease on. What was hashed under an unbroken one is not read."""
 
 
 class CancelInspection(Data):

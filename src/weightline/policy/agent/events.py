@@ -227,6 +227,8 @@ class Inspected(Data):
     """The files that were to be read from the disk, and of which only the cached pages could be."""
     disk_ages: dict[str, float] = {}
     """By path: every block has come from the disk, at most so long before the order. With `from_disk`, 0."""
+    carried: tuple[str, ...] = ()
+    """The files of which it took any part from an earlier read under their leases."""
 
 
 class MemoryLost(Data):

@@ -322,10 +322,9 @@ class AgentState:
                 self.store.damage.answered(event.job, now, failed=True)
                 self.store.failed(event, now)
             case events.Inspected():
-                versions = self.verifier.inspected(event, now)
-                self._container_checks.checked(
-                    holds := self._to_check.get(versions, []), self._beneath.unread
-                )
+                versions, earlier = self.verifier.inspected(event, now)
+                holds = [h for h in self._to_check.get(versions, ()) if all(c.counts_for(h) for c in earlier)]
+                self._container_checks.checked(holds, self._beneath.unread)
                 # With the saved manifests at hand, the store has compared them with the copies' own.
                 compared = versions and all(version in self._manifests for version in versions)
                 if compared and self.store.evictor.has_launch_room(event.free, now):
@@ -420,6 +419,7 @@ class AgentState:
         # Before the store's work is ordered, since no locked file may be deleted.
         locks_in_use = {hold.page_lock for hold in everyone if hold.page_lock and hold.phase in PINNING}
         self.memory.locks.release_all_but(locks_in_use)
+        self.verifier.end_checks(self._versions_to_check, now)
         pinned = self.holdings.pinned()
         for copy in filter(None, map(self.store.usage.copies.get, pinned)):
             copy.used_at = now
@@ -472,6 +472,13 @@ class AgentState:
         due = self._due([*admitted, *(hold for hold in holds if hold.due)], now)
         self.verifier.advance({} if self.store.evictor.making_launch_room else due, wants.reread, now)
 
+    def _versions_to_check(self) -> set[str]:
+        """Those that a server, a hook or a container has yet to be given."""
+        pins = [
+            h.pin for h in self.holdings.holds.values() if h.phase in UNLAUNCHED or h.due or h.awaits_weights
+        ]
+        return {version for pin in (*pins, *self._container_checks.pins()) for version in pin.versions}
+
     def _withdrawn(self) -> list[str]:
         stage = Stage.WITHDRAWN
         return [version for version, copy in self.store.usage.copies.items() if copy.stage is stage]
@@ -494,15 +501,17 @@ class AgentState:
         self.store.failures.clear()
         self.store.refusals.clear()
 
-    def _due(self, holds: Iterable[Hold], now: float) -> dict[tuple[str, ...], Loading]:
+    def _due(self, holds: Iterable[Hold], now: float) -> dict[tuple[str, ...], tuple[Loading, Hold]]:
         """The sets of versions that are to be verified, each in one pass that satisfies all its pins."""
-        due: dict[tuple[str, ...], Loading] = {}
+        due: dict[tuple[str, ...], tuple[Loading, Hold]] = {}
         # A mounted copy's own manifest was compared with the saved one before its mount.
         mounted, self._to_check = self._container_checks.pins(), {}
         for pin in dict.fromkeys((*self._with_manifests(hold.pin for hold in holds), *mounted)):
             self._to_check.setdefault(pin.versions, []).append(hold := self.holdings.holds[pin.id])
             if not (self._beneath.to_read_first(hold, now) or self._beneath.puts_off_check(hold)):
-                due[pin.versions] = max(self._loading(hold), due.get(pin.versions, Loading.EARLY))
+                loading, first = due.get(pin.versions, (Loading.EARLY, hold))
+                first = hold if hold.began_at < first.began_at else first
+                due[pin.versions] = max(self._loading(hold), loading), first
         return due
 
     def _loading(self, hold: Hold) -> Loading:

@@ -1,16 +1,18 @@
 """When copies are read again: before a pin, ahead of expected starts, on request, and as a scrub."""
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from math import inf
 from typing import NamedTuple
 
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import ActionQueue, AnswerVerify, CancelInspection, Inspect, Touch
+from weightline.policy.agent.checks import Check, Checks
 from weightline.policy.agent.disk_usage import Copy, HeldFile, Stage
 from weightline.policy.agent.events import Inspected, InspectionFailed, Loading, Stamp, VerifyAsked
 from weightline.policy.agent.locks import LONGEST_DELAY_S, Rest
 from weightline.policy.agent.memory import Memory
+from weightline.policy.agent.pins import Hold
 from weightline.policy.agent.scrub import Scrub
 from weightline.policy.agent.store import Condition, Store
 from weightline.records.names import target_of, version_of
@@ -70,6 +72,7 @@ class _Inspection:
     """It is for a verification."""
     since: float = inf
     """It leaves out what has been read from the disk since then."""
+    checks: dict[HeldFile, Check] = field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -103,6 +106,7 @@ class Verifier:
         self._store = store
         self._memory = memory
         self._actions_due = actions_due
+        self._checks = Checks(actions_due)
         self._scrub = Scrub(scrub_period_s)
         self._running: dict[Versions, _Inspection] = {}
         self._confirming: dict[str, _Inspection] = {}
@@ -195,6 +199,7 @@ class Verifier:
         for file in self._store.usage.by_digest.get(digest, ()):
             if file.whole:
                 self._store.unmap([file])
+                self._checks.drop([file])
                 file.mark_read(-inf, file.stamp)
                 self._suspects[file], file.on_disk_at, self._suspected_at = None, -inf, now
                 # A pass that is under way may have read the file before it went wrong.
@@ -227,12 +232,17 @@ class Verifier:
             if running.since < inf and done and now >= running.began_at + _MIN_TIMED_S:
                 self.disk_bytes_per_s = running.bytes_per_s
 
-    def inspected(self, event: Inspected, now: float) -> Versions:
-        """Returns the versions if they may all be pinned at this very moment, and otherwise none."""
+    def inspected(self, event: Inspected, now: float) -> tuple[Versions, Collection[Check]]:
+        """Returns the versions if they may all be pinned at this very moment, and otherwise none.
+
+        That holds only for the starts for which the earlier checks count, which it returns too.
+        """
         running = self._finish(event.job, now)
         if running is None:
-            return ()
+            return (), ()
         copies, order = running.copies, running.order
+        carried = {f: check for f, check in running.checks.items() if running.files[f][1] in event.carried}
+        is_in_time = self._checks.settle(running.checks, carried, running.began_at, now)
         versions = tuple(copy.version for copy in copies)
         for file, (copy, path) in running.files.items():
             # A peer was served from the page cache, about which a right read of the disk says nothing.
@@ -250,7 +260,7 @@ class Verifier:
                 self._store.withdraw(copy, fault)
             wholly_from_disk = order.from_disk and all(file in running.files for file in copy.files.values())
             shadowed = any(path.startswith(f"{copy.folder}/") for path in event.shadowed)
-            if wholly_from_disk and not shadowed:
+            if wholly_from_disk and not (shadowed or carried):
                 copy.checked_at = now
                 if self._scrub.period_s < inf:
                     self._actions_due.on_disk([Touch(layout.manifest_path(copy.version))])
@@ -258,12 +268,13 @@ class Verifier:
                 if (
                     wholly_from_disk
                     and is_fresh
+                    and not carried
                     and order.job > verification.first_job
                     and copy.stage is Stage.LISTED
                 ):
                     self._settle(verification, copy.version, damaged=False, shadowed=shadowed)
         self.read_bytes += event.read_bytes
-        timed_bytes = event.read_bytes if running.since < inf else running.total_bytes
+        timed_bytes = event.read_bytes if running.since < inf or carried else running.total_bytes
         if timed_bytes >= _MIN_TIMED_BYTES and now > running.began_at:
             rate = timed_bytes / (now - running.began_at)
             if not order.gently:
@@ -272,7 +283,8 @@ class Verifier:
                 self.disk_bytes_per_s = rate
         if event.folder_faults or self._store.damage.versions:
             self.note_damage()
-        return versions if self._suffices(running, self._awaited.get(versions)) else ()
+        suffices = is_in_time and self._suffices(running, self._awaited.get(versions))
+        return versions if suffices else (), carried.values()
 
     def failed(self, event: InspectionFailed, now: float) -> None:
         if running := self._finish(event.job, now):
@@ -299,8 +311,21 @@ class Verifier:
                 elif copy.stage is Stage.WITHDRAWN:
                     self._settle(verification, version, damaged=True)
 
-    def advance(self, awaited: Mapping[Versions, Loading], expected: Collection[str], now: float) -> None:
-        self._awaited = awaited
+    def end_checks(self, unlaunched_versions: Callable[[], Collection[str]], now: float) -> None:
+        """Call it before the store's work is ordered, since a lease keeps a deleted file's space."""
+        if self._checks:
+            wanted, copies = unlaunched_versions(), self._store.usage.copies
+            self._checks.keep_only(
+                lambda c: c.version in wanted and copies.get(c.version) is c and not c.fault,
+                {file for running in self._running.values() for file in running.checks},
+                now,
+            )
+
+    def advance(
+        self, due: Mapping[Versions, tuple[Loading, Hold]], expected: Collection[str], now: float
+    ) -> None:
+        """With each set of versions in `due` comes the start that has waited longest for it."""
+        self._awaited = awaited = {versions: loading for versions, (loading, _) in due.items()}
         if self._store.condition is not Condition.SOUND:
             self._refuse_all(_TAKING_STOCK)
         elif any(each.asked and now >= each.advanced_at + STANDSTILL_S for each in self._running.values()):
@@ -309,13 +334,13 @@ class Verifier:
         for versions, running in list(self._running.items()):
             if running.ahead and versions[0] not in expected and not any(versions[0] in v for v in awaited):
                 self._cancel(versions)
-        for versions, loading in awaited.items():
+        for versions, (loading, hold) in due.items():
             for alone in ((version,) for version in versions):
                 if alone in self._running and self._running[alone].order.gently:
                     self._cancel(alone)
             copies = self._whole_copies(versions, loading)
             if len(copies) == len(versions) and versions not in self._running:
-                self._check(copies, loading, now)
+                self._check(copies, loading, hold, now)
         for verification in [v for v in self._verifications if not v.pending]:
             self._verifications.remove(verification)
             checked, damaged = tuple(verification.checked), tuple(verification.damaged)
@@ -353,6 +378,8 @@ class Verifier:
                 file.resident = True
         file.mark_read(now, file.latest(event.sound[path]))
         read_at = done.began_at - event.disk_ages.get(path, 0 if order.from_disk else inf)
+        if order.from_disk and file in done.checks:
+            read_at = min(read_at, done.checks[file].began_at)
         if done.since < inf:
             read_at = max(read_at, done.since)  # Rounding must not undo it.
         if read_at >= self._suspected_at or order.from_disk:
@@ -380,12 +407,14 @@ class Verifier:
                 self._rest.begin(now)
         return running
 
-    def _check(self, copies: Sequence[Copy], loading: Loading, now: float) -> None:
-        files = _files_of(copies)
-        if loading is Loading.DIRECT:
+    def _check(self, copies: Sequence[Copy], loading: Loading, hold: Hold, now: float) -> None:
+        files, from_disk = _files_of(copies), loading is Loading.DIRECT
+        if from_disk:
             # Otherwise their mappings would have to be checked too.
             self._store.unmap(files)
-        self._inspect(copies, files, now, from_disk=loading is Loading.DIRECT)
+        carried = self._checks.for_hold(hold, files, from_disk, now)
+        versions = tuple(copy.version for copy in copies)
+        self._running[versions] = self._order(copies, files, now, from_disk, carried=set(carried))
 
     def _suffices(self, done: _Inspection, loading: Loading | None) -> bool:
         """Whether an inspection that has just ended allows a pin or a launch."""
@@ -494,14 +523,13 @@ class Verifier:
         copies: Sequence[Copy],
         files: Collection[HeldFile],
         now: float,
-        from_disk: bool = False,
         gently: bool = False,
         spared: Collection[str] = (),
     ) -> None:
         """Takes the place of any inspection of the same copies."""
         versions = tuple(copy.version for copy in copies)
         self._cancel(versions)
-        self._running[versions] = self._order(copies, files, now, from_disk, gently, spared)
+        self._running[versions] = self._order(copies, files, now, False, gently, spared)
 
     def _order(
         self,
@@ -512,21 +540,28 @@ class Verifier:
         gently: bool = False,
         spared: Collection[str] = (),
         since: float = inf,
+        carried: Collection[HeldFile] | None = None,
     ) -> _Inspection:
-        """The copies in `spared` do not give up their memory for it."""
+        """The copies in `spared` do not give up their memory for it. Only a start's check has `carried`."""
         places = {f: (c, f"{c.folder}/{f.holders[c]}") for c in copies for f in files if c in f.holders}
         entries = {path: file.entry for file, (_, path) in places.items()}
-        if not from_disk:
+        if not (from_disk or carried):
             self._memory.admit(copies, places, {*spared, *self._in_use()})
         mappings = {path: file.mapping for file, (_, path) in places.items() if file.mapping}
         folders = {copy.folder: copy.manifest for copy in copies}
         job, age_s = self._actions_due.new_job(), now - since if since < inf else None
-        order = Inspect(job, folders, entries, mappings, from_disk, gently, age_s)
-        read = [file for file in places if from_disk or not file.resident]
+        checks = {
+            file: self._checks.of(file, copy, from_disk, now)
+            for file, (copy, _) in places.items()
+            if carried is not None and file.mappable and not file.mapping
+        }
+        leases = {places[file][1]: check.number for file, check in checks.items()}
+        order = Inspect(job, folders, entries, mappings, from_disk, gently, age_s, leases)
+        read = [f for f in places if (from_disk or not f.resident) and f not in (carried or ())]
         is_routine = not from_disk and _are_few_and_small(read) and all(f.read_at > -inf for f in read)
         total = 0 if is_routine else sum(file.entry.bytes for file in read)
         self._actions_due.add(order)
-        return _Inspection(copies, places, order, now, now, total, since=since)
+        return _Inspection(copies, places, order, now, now, total, since=since, checks=checks)
 
     def _finish(self, job: int, now: float) -> _Inspection | None:
         self.note_damage()

@@ -19,6 +19,7 @@ OTHER = manifest_of("m:2", a=300 * MB, c=500 * MB)
 
 def test_a_copy_with_no_proof_is_read_for_each_pin_and_launch_and_concurrent_starts_share_a_read():
     scene = Scene()
+    scene.agent.can_lease = False
     scene.cache(MODEL, MODEL)
     assert scene.agent.hashed == ["a", "b"] * 4
     starts = [scene.queue(MODEL) for _ in range(3)]
@@ -59,9 +60,14 @@ def test_rot_is_found_at_the_very_moment_after_a_fetch_or_a_read(runtime, memory
     assert scene.phase(start) is Phase.PINNED and scene.agent.is_whole(MODEL)
 
 
-@pytest.mark.parametrize(("memory_bytes", "delay_s"), [(0, 2), (1000 * MB, 0)])
-def test_rot_after_the_pin_is_found_by_the_proof_or_else_by_a_launch_that_was_held_up(memory_bytes, delay_s):
+@pytest.mark.parametrize(
+    ("memory_bytes", "delay_s", "can_lease"), [(0, 2, False), (0, 10.1, True), (1000 * MB, 0, True)]
+)
+def test_rot_after_the_pin_is_found_by_the_proof_or_else_by_a_launch_that_was_held_up(
+    memory_bytes, delay_s, can_lease
+):
     scene = Scene(memory_bytes=memory_bytes)
+    scene.agent.can_lease = can_lease
     start = scene.queue(MODEL)
     scene.settle()
     scene.agent.corrupt("a", silently=True)

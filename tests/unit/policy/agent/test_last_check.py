@@ -34,6 +34,8 @@ def test_damage_while_the_cache_folder_is_prepared_stops_the_launch(known):
     if known:
         scene.agent.tell(events.VerifyAsked(1, None))
         scene.settle()
+    else:
+        scene.wait(10.1)
     scene.agent.tell(answers.pop())
     scene.settle()
     assert (scene.holding(start).reason.code, scene.agent.launches) == (Code.DISK_ERROR, [])
@@ -54,7 +56,7 @@ def test_damage_that_moves_no_time_stamp_is_found_however_soon_the_launch_follow
     scene = Scene()
     start = scene.queue(MODEL, runtime=runtime)
     scene.settle()
-    scene.agent.corrupt("a", silently=True)
+    scene.agent.write_through_mapping("a")
     scene.place(start)
     scene.settle()
     assert (scene.holding(start).reason.code, scene.agent.launches) == (Code.DISK_ERROR, [])

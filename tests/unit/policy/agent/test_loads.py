@@ -139,7 +139,7 @@ def test_a_copy_that_goes_wrong_while_it_is_staged_never_reaches_the_hook():
     start = serving(scene := Scene())
     order(scene, start, MAIN, NEW, Goal.STAGED)
     scene.settle()
-    scene.agent.corrupt("new", silently=True)
+    scene.agent.write_through_mapping("new")
     wanted = order(scene, start, MAIN, NEW)
     scene.settle()
     assert load_of(scene, start, wanted).reason.cause == "copy_damaged"

@@ -76,6 +76,7 @@ def test_a_runtime_with_direct_reads_gets_a_copy_that_was_read_from_the_disk(sce
     scene.settle()
     assert scene.phase(start) is Phase.PINNED and scene.agent.fetched == ["a", "b", "b"]
     scene.agent.hashed.clear()
+    scene.wait(10.1)
     scene.place(start)
     scene.settle()
     assert (scene.phase(start), scene.agent.hashed) == (Phase.READY, ["a", "b"])
@@ -99,7 +100,7 @@ def test_a_copy_larger_than_the_memory_displaces_nothing_and_is_read_for_each_st
     scene.cache(large := manifest_of("large:1", x=250 * MB, y=250 * MB))
     assert (scene.report.resident, scene.agent.hashed) == (("m:1",), [])
     scene.run(large)
-    assert (scene.report.resident, scene.agent.hashed) == (("m:1",), ["x", "y"] * 2)
+    assert (scene.report.resident, scene.agent.hashed) == (("m:1",), ["x", "y"])
 
 
 def test_more_expected_copies_than_fit_do_not_displace_each_other(scene):

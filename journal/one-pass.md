@@ -1,0 +1,18 @@
+# One pass over the bytes
+
+**Problem.** Our benchmarks kept their stores in memory. On a real file system, with a copy twice the size of memory or a runtime with direct reads, the agent read the disk twice for each start: for the pin, and again for the launch. [An earlier fix](bugs/damage_between_pin_and_launch.md) had accepted that cost. A model that timed 4 GiB on ext4, where one pass took 3.4 s, found 13.6 s for a cold start and 10 s for a second one.
+
+## From the pin to the launch
+
+| Option | Verdict |
+|---|---|
+| Compare time stamps at the launch | It misses a writer with a mapping, which is why it was removed |
+| Check only at the launch | A damaged copy would then fail a placed start, where today it is repaired before the pin |
+| Keep a lease for a few seconds after any read, for whoever comes | The trial did so. A start could then rely on a read from before its request, and the lease would hold an evicted file's space |
+| **Let the state machine number each lease, as it does each mapping, and end it** | Chosen. A pass treats both alike, so the rules for a writer that comes during the read, and for a path that leads to another file, are written once |
+
+A check counts for a launch, a mount, a hook or a container only if it began after that request. A pin may still share a read that was under way, as before, since its launch then reads again. When several starts wait, the oldest decides what is carried, so a later one never costs it a second read unless that is already running.
+
+The state machine does not guess what was carried, but is told. Otherwise a file system with no sound lease would have had its second read judged as late whenever it took longer than the first, and been read a third time.
+
+**Cost.** Rot between the read and the launch is no longer seen. That time is at most 10 s, or the length of the read, which is how old the first block of any check has always been.

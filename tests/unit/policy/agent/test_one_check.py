@@ -1,0 +1,180 @@
+"""Whoever is given a copy that is not kept in memory has it read once, and still meets no damage."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import pytest
+
+from tests.support.agent.fake_agent import CARRIED_S, manifest_of
+from tests.support.agent.fake_pods import ask, commit_claim
+from tests.support.agent.scene import MB, Scene, order
+from weightline.policy.agent import events, layout
+from weightline.records.loads import MAIN, Goal
+from weightline.records.reports import Phase
+from weightline.records.starts import Member
+
+MODEL, OTHER = manifest_of("m:1", a=200 * MB, b=200 * MB), manifest_of("other:1", o=100)
+
+
+@dataclass
+class Pinned:
+    go_on: Callable[[], object]
+    is_given: Callable[[], bool]
+
+    def finish(self, scene: Scene) -> bool:
+        self.go_on()
+        scene.settle()
+        return self.is_given()
+
+
+def server(scene: Scene, runtime: str, **fields: object) -> Pinned:
+    start = scene.queue(MODEL, runtime=runtime)
+    scene.change(start, **fields)
+    scene.settle()
+    assert scene.phase(start) is Phase.PINNED
+    return Pinned(lambda: scene.place(start), lambda: start in scene.agent.launches)
+
+
+def member(scene: Scene, runtime: str) -> Pinned:
+    return server(scene, runtime, member=Member("group", 1))
+
+
+def pod(scene: Scene, _: str) -> Pinned:
+    ask(scene, "pod", MODEL)
+    start = commit_claim(scene)
+    assert scene.phase(start) is Phase.PINNED
+    return Pinned(lambda: scene.place(start), lambda: scene.agent.volume_answers.get("pod/0", "") is None)
+
+
+def reload(scene: Scene, runtime: str, name: str = MAIN) -> Pinned:
+    start = scene.run(OTHER, runtime=runtime)
+    order(scene, start, name, MODEL, Goal.STAGED)
+    scene.settle()
+    return Pinned(lambda: order(scene, start, name, MODEL), lambda: bool(scene.agent.hooks))
+
+
+def attachment(scene: Scene, runtime: str) -> Pinned:
+    return reload(scene, runtime, "adapter")
+
+
+@pytest.fixture
+def scene() -> Scene:
+    scene = Scene()
+    scene.cache(MODEL)
+    scene.agent.squeeze()
+    scene.agent.hashed.clear()
+    return scene
+
+
+@pytest.fixture(
+    params=[(way, r) for way in (server, member, reload, attachment) for r in ("engine", "direct")]
+    + [(pod, "")],
+    ids=lambda case: f"{case[0].__name__}-{case[1]}",
+)
+def pin(request, scene) -> Callable[[], Pinned]:
+    return lambda: request.param[0](scene, request.param[1])
+
+
+def reads(scene: Scene) -> int:
+    return scene.agent.hashed.count("a")
+
+
+def test_it_is_read_once_and_no_lease_is_left(scene, pin):
+    pinned = pin()
+    scene.wait(CARRIED_S - 1)
+    assert pinned.finish(scene) and reads(scene) == 1 and not scene.agent.leased
+
+
+def test_a_writer_with_a_mapping_is_found(scene, pin):
+    pinned = pin()
+    scene.agent.write_through_mapping("a")
+    assert not pinned.finish(scene)
+
+
+def test_another_file_that_is_renamed_into_its_place_is_found(scene, pin):
+    pinned, disk = pin(), scene.agent.disk
+    folder = disk.find(f"{layout.copy_path('m:1')}/w").content
+    folder["a"], folder["b"] = folder["b"], folder["a"]
+    for load in (load for each in scene.agent.servers.values() for load in each.loads.values()):
+        load.files = disk.files(layout.copy_path("m:1"))  # The agent is not the one that broke its pin.
+    pinned.go_on()
+    scene.settle(scene.agent.read_chores)
+    assert not pinned.is_given()
+
+
+def test_rot_before_the_request_is_repaired_although_another_starts_check_is_fresh(scene, pin):
+    earlier = scene.queue(MODEL, runtime="direct")
+    scene.settle()
+    scene.agent.corrupt("a", silently=True)
+    scene.wait(1)
+    pinned = pin()
+    assert scene.phase(earlier) is Phase.REJECTED and scene.agent.is_whole(MODEL) and pinned.finish(scene)
+
+
+@pytest.mark.parametrize("rots", [False, True])
+def test_it_is_read_again_for_a_late_launch(scene, pin, rots):
+    pinned = pin()
+    if rots:
+        scene.agent.corrupt("a", silently=True)
+    scene.wait(CARRIED_S + 0.1)
+    scene.settle()
+    assert not scene.agent.leased
+    assert pinned.finish(scene) != rots and reads(scene) >= 2
+
+
+def test_without_a_lease_it_is_read_again(scene, pin):
+    scene.agent.can_lease = False
+    pinned = pin()
+    scene.agent.corrupt("a", silently=True)
+    assert not pinned.finish(scene)
+
+
+@pytest.mark.parametrize(("delay_s", "expected"), [(99, 1), (101, 2)])
+def test_a_long_read_counts_for_as_long_as_it_took(scene, delay_s, expected):
+    start = scene.queue(MODEL, runtime="direct")
+    scene.wait(100)
+    scene.settle()
+    scene.wait(delay_s)
+    scene.place(start)
+    scene.settle()
+    assert (scene.agent.launches[-1], reads(scene)) == (start, expected)
+
+
+def test_a_check_that_runs_out_while_the_paths_are_compared_allows_no_launch(scene):
+    pinned = server(scene, "direct")
+    pinned.go_on()
+    scene.agent.read_chores()[0]()
+    scene.agent.corrupt("a", silently=True)
+    scene.wait(CARRIED_S + 1)
+    assert not pinned.finish(scene)
+
+
+def test_a_start_that_came_during_the_read_shares_the_pin_but_has_a_read_of_its_own(scene):
+    first = scene.queue(MODEL, runtime="direct")
+    scene.agent.read_chores()[0]()
+    scene.agent.corrupt("a", silently=True)
+    scene.wait(1)
+    second = scene.queue(MODEL, runtime="direct")
+    scene.settle()
+    assert scene.phase(first) is scene.phase(second) is Phase.PINNED
+    scene.place(first), scene.place(second)
+    scene.settle()
+    assert first in scene.agent.launches and second not in scene.agent.launches
+
+
+def test_a_peers_complaint_ends_the_check(scene):
+    pinned = server(scene, "engine")
+    scene.agent.corrupt("a", silently=True)
+    scene.agent.tell(events.DamageSuspected("a"))
+    pinned.go_on()
+    scene.settle(lambda: scene.agent.read_chores()[::-1])
+    assert not pinned.is_given()
+
+
+def test_a_carried_check_answers_no_verify(scene):
+    pinned = server(scene, "direct")
+    scene.agent.corrupt("a", silently=True)
+    scene.agent.tell(events.VerifyAsked(1, None))
+    pinned.go_on()
+    scene.settle(lambda: scene.agent.read_chores()[::-1])
+    assert scene.agent.answers[0].damaged == ("m:1",)
