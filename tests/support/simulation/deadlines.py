@@ -15,6 +15,7 @@ from weightline.records.starts import State
 
 SKEW_S = 4.0
 """How far the simulated controllers' clocks may be apart."""
+AWAIT_ORDERS_S = 10.0
 
 
 class DeadlineWorld(GroupWorld):
@@ -56,11 +57,17 @@ class DeadlineWorld(GroupWorld):
         await self._fault(self.rng.choice([machine, machine, *leader]))
 
     async def _expect_no_servers(self, machine: Machine, due: float) -> None:
-        """An agent that knows of the deadline needs only to have run for its last second."""
-        able_since = _now()
+        """An agent that knows of the deadline needs only to have run for its last second.
+
+        One that was away at the deadline first waits up to 10 s for orders, which may call it off.
+        """
+        able_since = back_at = _now()
         while _now() < max(due, able_since + 1):
             await asyncio.sleep(0.02)
-            if machine.process.dead or machine.process.paused or not machine.agent.state.deadlines.earliest:
+            known = machine.agent.state.deadlines.earliest
+            if machine.process.dead or machine.process.paused or not known:
+                able_since = back_at = _now()
+            elif known.at <= back_at and _now() - back_at < min(AWAIT_ORDERS_S, machine.link.orders_age_s):
                 able_since = _now()
             assert _now() < due + 100, f"{machine.name} never learnt of its deadline"
         self.counts["deadlines met on time"] += able_since + 1 <= due
