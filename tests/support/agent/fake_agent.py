@@ -257,7 +257,7 @@ class FakeAgent:
         for action in self.state.handle(event, self.clock()):
             match action:
                 case actions.Inspect():
-                    self.inspections[action.job] = self._inspect(action, self.clock())
+                    self.inspections[action.job] = self._inspect(action)
                 case actions.LockPages():
                     self._to_lock.append(action)
                 case actions.CancelInspection():
@@ -817,7 +817,10 @@ class FakeAgent:
             self.disk.sync([path])
         return self.tell(events.Flushed(order.job))
 
-    def _inspect(self, order: actions.Inspect, began_at: float) -> Iterator[None]:
+    def _inspect(self, order: actions.Inspect) -> Iterator[None]:
+        return self._inspect_from(order, self.clock())
+
+    def _inspect_from(self, order: actions.Inspect, began_at: float) -> Iterator[None]:
         before, verdicts = self.disk.stamps(order.files), {}
         cold, reads, carried = {}, {}, {}
         for path in before:

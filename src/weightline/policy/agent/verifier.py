@@ -412,6 +412,8 @@ class Verifier:
         if from_disk:
             # Otherwise their mappings would have to be checked too.
             self._store.unmap(files)
+            for copy in copies:
+                copy.load_at = inf
         carried = self._checks.for_hold(hold, files, from_disk, now)
         versions = tuple(copy.version for copy in copies)
         self._running[versions] = self._order(copies, files, now, from_disk, carried=set(carried))
