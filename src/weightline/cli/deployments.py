@@ -46,6 +46,7 @@ def scale(
     drain_seconds: float | None = None,
     min_ready: str | None = None,
     canary: int | None = None,
+    standby: int | None = None,
     reload: Flag = False,
     restart: Flag = False,
     delete: Flag = False,
@@ -73,6 +74,7 @@ def scale(
         drain_seconds: How long a replica gets no new traffic before its SIGTERM or reload. Default: 5.
         min_ready: How long a new replica must serve before an old one goes, such as 90s or 5m. Default: 0.
         canary: Move only this many replicas to the release, until `promote` or `rollback`.
+        standby: Keep up to this many further replicas ready on idle GPUs. Default: 0.
         reload: Keep the servers, and give each the version through its runtime's `on_load`.
         restart: Replace every replica, within the limits of a roll, so that all run the runtime as it now is.
         delete: Remove the deployment and stop its replicas.
@@ -89,6 +91,7 @@ def scale(
         "drain_s": drain_seconds,
         "min_ready_s": None if min_ready is None else parse_duration("--min-ready", min_ready),
         "canary": canary,
+        "standby": standby,
         "reload": reload or None,
         "restart": restart or None,
         "priority": priority,
@@ -256,6 +259,9 @@ def _detail(deployment: DeploymentView) -> str:
         deployment.preemptible and "preemptible",
         deployment.canary and f"canary of {deployment.canary}",
         deployment.reloading and f"{deployment.reloading} reloading",
+        deployment.standby and f"{deployment.standing_by}/{deployment.standby} standing by",
+        deployment.standby_reason and f"no more standbys: {deployment.standby_reason.message}",
+        deployment.activations and f"{deployment.activations} activated, saving {deployment.saved_s:.0f} s",
         deployment.serving and serving != deployment.version and f"serving {serving}",
         reason and f"{reason.code}: {reason.message}",
     )

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from weightline.etcd.lasting import Lasting
 from weightline.etcd.restored_deployments import detached_among, doubted_among, restored_deployments
+from weightline.policy.scheduler.roles import in_role
 from weightline.policy.sites import membership
 from weightline.policy.sites.quorum import scopes_of
 from weightline.policy.state import CatalogState
@@ -70,6 +71,9 @@ def reconcile(
                 start.name, replace(start, state=State.LOST, reason=reason, endpoint=None, ended_at=now)
             )
             yield Deletion(Start, start.name)
+        elif start.stands_aside and start.state is not State.STOPPING:
+            # It may have been activated since, which its machine will say.
+            yield in_role(replace(start, reload=None, has_turn=False), start.role)
         elif start.reload:
             # Its server may have taken this release and later ones since, and be getting traffic.
             yield replace(start, reload=None, has_turn=False)

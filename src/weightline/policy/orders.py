@@ -75,7 +75,7 @@ def wishes_changed(state: CatalogState, transitions: Iterable[Transition]) -> It
     """The machines that keep a wish of which there is a newer one."""
     for old, new in transitions:
         if type(new) is Deployment and type(old) is Deployment and new.wish_to_keep != old.wish_to_keep:
-            for start in state.starts_of_deployment.get(new.name, {}).values():
+            for start in state.with_standbys(new.name):
                 yield from start.machines
         elif type(new) is Attachment and type(old) is Attachment and new.revision != old.revision:
             for binding in state.bindings_of.get(new.name, {}).values():

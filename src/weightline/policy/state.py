@@ -154,6 +154,7 @@ class CatalogState:
         self.starts_of_deployment: defaultdict[str, dict[str, Start]] = defaultdict(dict)
         """Its replicas, and neither their members nor its standbys."""
         self.standbys_of: defaultdict[str, dict[str, Start]] = defaultdict(dict)
+        """Also those that drain in order to stand by."""
         self.rolled_back_by: dict[str, dict[str, Deployment]] = {}
         """By version, with no empty entries."""
         self.members: dict[str, dict[int, Start]] = {}
@@ -300,6 +301,11 @@ class CatalogState:
     def deployment_of(self, start: Start) -> Deployment | None:
         return None if start.disowned else self.deployments.get(start.deployment or "")
 
+    def with_standbys(self, deployment: str) -> list[Start]:
+        """Its replicas, and then its standbys."""
+        indexes = self.starts_of_deployment, self.standbys_of
+        return [start for index in indexes for start in index.get(deployment, {}).values()]
+
     def attachment(self, name: str) -> Attachment | None:
         """None as soon as its target has gone, although many records take several commits to delete."""
         if (found := self.attachments.get(name)) is None:
@@ -398,7 +404,9 @@ class CatalogState:
             if not self.members[old.member.group]:
                 del self.members[old.member.group]
         elif old and old.deployment and not old.disowned:
-            del (self.standbys_of if old.standby else self.starts_of_deployment)[old.deployment][old.name]
+            del (self.standbys_of if old.stands_aside else self.starts_of_deployment)[old.deployment][
+                old.name
+            ]
         if old and old.owner and self.start_of_pod.get(old.owner.uid) is old:
             del self.start_of_pod[old.owner.uid]
         if new and new.owner:
@@ -408,7 +416,9 @@ class CatalogState:
         if new and new.member:
             self.members.setdefault(new.member.group, {})[new.member.rank] = new
         elif new and new.deployment and not new.disowned:
-            (self.standbys_of if new.standby else self.starts_of_deployment)[new.deployment][new.name] = new
+            (self.standbys_of if new.stands_aside else self.starts_of_deployment)[new.deployment][
+                new.name
+            ] = new
         if self.teams or (new and new.deployment) or (old and old.deployment):
             self.quotas.start_changed(old, new)
 

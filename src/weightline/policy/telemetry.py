@@ -365,7 +365,8 @@ def trouble_of(start: Start, silent: bool, held: Holding | None) -> Reason | Non
         return Reason(Code.NOT_READY, "it was draining when the catalog was restored")
     if start.has_turn or held.spec.version != start.spec.version or (held.loads and held.is_reloading):
         return held.reason if held.reason and held.reason.cause in LEFTOVER_CAUSES else RELOADING
-    return held.reason or start.failure or start.preemption
+    aside = start.why_aside if start.running_at is not None else None
+    return held.reason or start.failure or start.preemption or aside
 
 
 def runs_outdated_runtime(machine: Machine, held: Holding | None) -> bool:

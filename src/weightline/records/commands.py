@@ -181,6 +181,8 @@ class SetDeployment(Data, tag=True):
     reload: bool | UnsetType = UNSET
     """If they are unset, these two stay as long as the release does."""
     asker: Asker | None = None
+    standby: int | UnsetType = UNSET
+    """If it is unset, it stays. It needs format 5."""
 
 
 class ChangeDeployment(Data, tag=True):

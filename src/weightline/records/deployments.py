@@ -151,6 +151,10 @@ class Deployment(Wish, tag="deployment"):
     """How many replicas its team's quota has let in. None while no quota binds it, or after a restore."""
     wanted: tuple[tuple[float, int], ...] = ()
     """Since when it has lacked how many replicas, oldest first."""
+    why_fewer_standbys: Reason | None = None
+    activations: int = 0
+    saved_s: float = 0.0
+    """How long the standbys that were activated had spent on starting, in all."""
 
     failures: int = 0
     """Servers that ended before they had served, since the count was last served in full."""
@@ -351,6 +355,7 @@ class DeploymentChanges(Data):
     priority: int | UnsetType | None = UNSET
     preemptible: bool | UnsetType | None = UNSET
     reload: bool | UnsetType | None = UNSET
+    standby: int | UnsetType | None = UNSET
 
     def as_new(self, name: str) -> Desired:
         if self.version is UNSET or self.replicas is UNSET:
@@ -403,6 +408,7 @@ class DeploymentChanges(Data):
         canary = _changed(before.canary if is_same else None, self.canary, None)
         reload = _changed(before.reload and is_same, self.reload, False)
         replicas = _changed(before.replicas, self.replicas, 0)
+        before = replace(before, standby=_changed(before.standby, self.standby, 0))
         return replace(
             before, spec=spec, replicas=replicas, limits=limits, canary=canary, reload=reload, given=given
         )

@@ -40,6 +40,8 @@ PREEMPTED = "preempted"
 PREEMPTING = Reason(Code.NO_CAPACITY, "preemptible starts have yet to leave its GPUs", "preempting")
 BEHIND_STANDBYS = Reason(Code.NO_DISK_SPACE, "standby replicas have yet to give up their copies", "standbys")
 RELOADING = Reason(Code.NOT_READY, "its server is moving to another release", "reloading")
+STANDING_BY = Reason(Code.NOT_READY, "it stands by until its deployment needs it", "standby")
+STANDING_DOWN = Reason(Code.NOT_READY, "it drains, and is then to stand by", "standing_down")
 ENDED_STATES = frozenset({State.STOPPED, State.FAILED, State.LOST, State.REFUSED})
 MAX_MEMBERS = 64
 _WITH_NAME = re.compile("[A-Za-z0-9_-]{1,64}")
@@ -198,6 +200,13 @@ class Reloaded(Data):
     """The catalog's generation and revision then. Reports of no later orders may name the version before."""
 
 
+class Role(Data):
+    """Whether a deployment's replica is kept out of service, and the decision that last changed that."""
+
+    stands_aside: bool = False
+    since: Stamp = ()
+
+
 class Member(Data):
     """A start's place in a replica of several machines."""
 
@@ -306,6 +315,11 @@ class Start(Data, tag="start"):
     """It failed while queued, and is `stopping` until its prestarted process has gone. It needs format 5."""
     standby: bool = False
     """It has no requests and is in no list of endpoints, so it may be killed. It needs format 5."""
+    stands_down: bool = False
+    """It is to be a standby, but may still have requests. `stop_at` is set while it drains."""
+    role_since: Stamp = ()
+    activated_at: float | None = None
+    """When it last ceased to be a standby."""
     ports: dict[str, int] = {}
     """Its server's further ports. If a leader of 0.8.0 drops them, the next one has them from a report."""
     to_replace: bool = False
@@ -313,7 +327,30 @@ class Start(Data, tag="start"):
 
     @property
     def waits_from(self) -> float:
-        return self.wanted_at or self.created_at
+        return self.wanted_at or self.activated_at or self.created_at
+
+    @property
+    def ready_at(self) -> float | None:
+        """When the wait for it ended."""
+        return self.running_at and max(self.running_at, self.activated_at or 0.0)
+
+    @property
+    def stands_aside(self) -> bool:
+        return self.standby or self.stands_down
+
+    @property
+    def role(self) -> Role:
+        return Role(self.stands_aside, self.role_since)
+
+    @property
+    def why_aside(self) -> Reason | None:
+        return STANDING_BY if self.standby else STANDING_DOWN if self.stands_down else None
+
+    @property
+    def trouble(self) -> Reason | None:
+        """Its reason, unless that says only that it stands aside."""
+        is_well = self.reason is None or self.reason.cause in (STANDING_BY.cause, STANDING_DOWN.cause)
+        return None if is_well else self.reason
 
     @property
     def is_hidden(self) -> bool:
@@ -407,9 +444,10 @@ class Start(Data, tag="start"):
         if self.state is State.REFUSED:
             return {}
         first = "fetching" if self.fetched else "verifying"
-        taken, step, began = {}, "waiting" if self.wanted_at else first, self.waits_from
+        wanted_at = None if self.activated_at else self.wanted_at
+        taken, step, began = {}, "waiting" if wanted_at else first, wanted_at or self.created_at
         for following, at in (
-            (first, self.wanted_at and self.created_at),
+            (first, wanted_at and self.created_at),
             ("pinning", self.fetched_at),
             ("starting", self.placed_at),
             ("running", self.running_at),

@@ -167,6 +167,10 @@ class StartView(View):
     One in another site counts as true while that site cannot be asked.
     """
     keep_if_damaged: bool = False
+    standby: bool = False
+    """It is in no list of endpoints, and gives way to any other start. Its activation keeps its id."""
+    activated_at: float | None = None
+    """When it last ceased to be a standby. Its wait counts from then."""
     ports: dict[str, int] = {}
     """The further ports on the host of `endpoint`, by the name in its runtime's `{port.NAME}`."""
 
@@ -468,6 +472,7 @@ class Verified(View):
 
 
 MinReady = Annotated[float, Meta(ge=0, le=86_400)]
+Standby = Annotated[int, Meta(ge=0, le=MAX_REPLICAS)]
 Canary = Annotated[int, Meta(ge=1, le=MAX_REPLICAS)]
 
 
@@ -498,6 +503,8 @@ class DeploymentBody(Body):
     preemptible: bool = False
     reload: bool | UnsetType = UNSET
     """Whether the servers get the version through `on_load`. Left out, it stays with its release."""
+    standby: Standby | UnsetType = UNSET
+    """The most further replicas to keep ready on idle GPUs. Left out, it stays as it is, and begins at 0."""
 
 
 class DeploymentPatch(Body):
@@ -523,6 +530,7 @@ class DeploymentPatch(Body):
     reload: bool | UnsetType | None = UNSET
     restart: bool = False
     """Whether to replace every present replica, so that all run their runtime as it now stands."""
+    standby: Standby | UnsetType | None = UNSET
 
 
 class DeploymentView(View):
@@ -570,6 +578,15 @@ class DeploymentView(View):
     reload: bool = False
     reloading: int = 0
     """How many replicas are out of the endpoints for their turn to reload."""
+    standby: int = 0
+    standing_by: int = 0
+    """How many standbys are ready. No other count includes them."""
+    standby_reason: Reason | None = None
+    """Why it has fewer standbys than `standby`, counting those that are starting."""
+    activations: int = 0
+    """How often a standby has taken the place of a new replica."""
+    saved_s: float = 0.0
+    """The time that those standbys had already spent on starting, in all."""
 
 
 class ReleaseView(View):

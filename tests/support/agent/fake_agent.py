@@ -27,7 +27,7 @@ from weightline.records.plans import FetchDetail, Recipe, StripeState
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Meeting, Phase, Report
-from weightline.records.starts import PIN_RUNTIMES, Start, State
+from weightline.records.starts import PIN_RUNTIMES, Role, Start, State
 
 CHUNK_BYTES = 1 << 20
 READY_TIMEOUT_S = 900.0
@@ -89,6 +89,7 @@ class Server:
     """In the order of their last requests."""
     wish: Wish | None = None
     is_draining: bool = False
+    role: Role = field(default_factory=Role)
     attached: dict[str, Attachment | None] = field(default_factory=dict)
 
     @property
@@ -111,6 +112,7 @@ def _adoption(server: Server) -> events.Adoption:
         reading=READINGS[server.start.spec.runtime],
         wish=server.wish,
         is_draining=server.is_draining,
+        role=server.role,
         attached=tuple(filter(None, server.attached.values())),
     )
 
@@ -288,7 +290,7 @@ class FakeAgent:
                     assert load.step is Step.GONE or (load.step, action.load[0]) == (Step.LOADED, MAIN)
                 case actions.NoteWishes() if server := self.servers.get(action.start_id):
                     server.wish, server.attached = action.wish, server.attached | action.attached
-                    server.is_draining = action.is_draining
+                    server.is_draining, server.role = action.is_draining, action.role
                 case actions.NoteWishes():
                     pass
                 case actions.BeginPrestart():

@@ -28,7 +28,7 @@ NAMING_NOTHING = {
     *("folders", "only_in", "allow_guest", "parts", "patches", "in_memory", "published_at", "delta_bytes"),
     *("part_copies", "retired", "purged", "origin_broken", "last_used_at", "unheard", "site", "last"),
     *("used_within_s", "dry_run", "max_surge", "max_unavailable", "drain_s", "min_ready_s", "canary"),
-    *("reload", "create", "alias", "attached", "filter", "window_s", "search", "show", "before"),
+    *("standby", "reload", "create", "alias", "attached", "filter", "window_s", "search", "show", "before"),
     "digest",  # It is compared only with that of the version, which is checked.
     *("restart", "keep_labels", "published_from", "published_by"),
     # What only a deployment's reply has is ignored when that is put back.

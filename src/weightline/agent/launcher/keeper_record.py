@@ -184,6 +184,7 @@ class Notes(SimpleNamespace):
     """The entries of a pin book, by start. Agents write these too."""
     wish: bytes = b"null"
     is_draining: bool = False
+    role: bytes = b"{}"
     attached: dict[str, bytes]
     """What was asked of its deployment and of its attachments. Only agents write and read these."""
     stopped: bool = False

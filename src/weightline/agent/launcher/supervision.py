@@ -42,6 +42,7 @@ from weightline.records.deployments import Wish
 from weightline.records.loads import MAIN, LoadKey, Wanted
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason
+from weightline.records.starts import Role
 
 log = logging.getLogger(__name__)
 
@@ -137,7 +138,10 @@ class Supervisor:
         attached = {alias: each and json.encode(each) for alias, each in order.attached.items()}
         with suppress(OSError):  # The next agent then has an earlier revision, or none.
             self._keeper.add_notes(
-                wish=json.encode(order.wish), attached=attached, is_draining=order.is_draining
+                wish=json.encode(order.wish),
+                attached=attached,
+                is_draining=order.is_draining,
+                role=json.encode(order.role),
             )
             self._keeper.read()
         self._keeper.sum_up()
@@ -146,7 +150,8 @@ class Supervisor:
         notes = self._keeper.notes
         attached = tuple(json.decode(each, type=Attachment) for each in notes.attached.values())
         wish = json.decode(notes.wish, type=Wish | None)
-        return replace(adoption, wish=wish, attached=attached, is_draining=notes.is_draining)
+        role = json.decode(notes.role, type=Role)
+        return replace(adoption, wish=wish, attached=attached, is_draining=notes.is_draining, role=role)
 
     def pause(self, load: LoadKey | None) -> None:
         if self._launched.is_confined and not self._launched.clean_up:

@@ -37,10 +37,12 @@ class DeploymentCalls(StartCalls):
         priority: int = 0,
         preemptible: bool = False,
         reload: bool | UnsetType = UNSET,
+        standby: int | UnsetType = UNSET,
     ) -> views.DeploymentView:
         """Sets the whole desired state of a deployment; with `if_match`, only if that is still its `etag`.
 
         The present release keeps its `canary` and `reload` unless they are given, if only as None and False.
+        `standby` stays as it is unless it is given.
         """
         body = views.DeploymentBody(
             version,
@@ -59,6 +61,7 @@ class DeploymentCalls(StartCalls):
             priority=priority,
             preemptible=preemptible,
             reload=reload,
+            standby=standby,
             with_versions=dict(with_versions or {}) or None,
         )
         path = f"/v1/deployments/{segment(name)}"

@@ -129,4 +129,4 @@ def count_able(state: CatalogState, target: Target) -> int:
 
 
 def _first_reason(state: CatalogState, bindings: list[Binding]) -> Reason | None:
-    return next(filter(None, (state.starts[each.start].reason or each.reason for each in bindings)), None)
+    return next(filter(None, (state.starts[each.start].trouble or each.reason for each in bindings)), None)

@@ -73,6 +73,7 @@ _DETAILS = (
     "version",
     "replicas",
     "canary",
+    "standby",
     "priority",
     "preemptible",
     "copies",

@@ -14,7 +14,7 @@ from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.records.commands import Asker, ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
-from weightline.records.levels import RESTART_LEVEL, require_format
+from weightline.records.levels import RESTART_LEVEL, STANDBYS_LEVEL, require_format
 from weightline.records.names import check_deployment, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import (
@@ -112,7 +112,7 @@ async def set_deployment(
     limits = RollLimits(body.max_surge, body.max_unavailable, body.drain_s, body.min_ready_s or None)
     limits.check()
     command = SetDeployment(name, spec_of(body), body.replicas, limits, if_match, body.canary, body.reload)
-    return await _write(api, viewer, command, body.key, key)
+    return await _write(api, viewer, replace(command, standby=body.standby), body.key, key)
 
 
 @routes("PATCH /v1/deployments/{name}", "start", Lane.WRITE)
@@ -176,6 +176,8 @@ async def _write(
     in_header: str | None,
 ) -> DeploymentView:
     """The reply shows this write, even if another has followed it. A wait or an If-Match rests on that."""
+    if command.standby if isinstance(command, SetDeployment) else command.changes.standby:
+        require_format(api.core.catalog.format, STANDBYS_LEVEL, "`standby`")
     if viewer.team:
         others = tuple(sorted(team for team in viewer.teams if team not in api.state.teams))
         command = replace(command, asker=Asker(viewer.team, others))

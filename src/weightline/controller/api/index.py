@@ -74,6 +74,8 @@ class StartSummary(Data):
     further: tuple[str, ...] = ()
     """Its other versions."""
     wanted_at: float | None = None
+    standby: bool = False
+    """Nobody waits for it."""
 
     @property
     def waits_from(self) -> float:
@@ -162,7 +164,7 @@ class StartIndex:
             self._index(self._unindexed.popitem()[1])
 
     def _index(self, start: Start) -> None:
-        waited_until = start.running_at or start.ended_at
+        waited_until = start.ready_at or start.ended_at
         summary = StartSummary(
             start.state,
             sys.intern(start.spec.version),
@@ -179,7 +181,8 @@ class StartIndex:
             _shared(tuple(map(version_of, further)))
             if (further := start.spec.with_versions.values())
             else (),
-            start.wanted_at,
+            start.wanted_at or start.activated_at,
+            start.standby,
         )
         if earlier := self._summaries.get(start.name):
             if earlier.state is summary.state and earlier.terms() == summary.terms():

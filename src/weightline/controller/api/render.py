@@ -102,6 +102,8 @@ class Renderer:
             ports=start.ports,
             wanted_at=start.wanted_at,
             keep_if_damaged=start.spec.keep_if_damaged,
+            standby=start.standby,
+            activated_at=start.activated_at,
             next_version=start.next_version if start.reload else None,
             reloaded_at=start.reloaded.at if start.reloaded else None,
             team=(team_of(start, self._state.teams) if self._state.teams else start.spec.team) or None,
@@ -331,6 +333,8 @@ class Renderer:
         kept = sum(start.spec == deployment.last_good != spec for start in staying)
         is_as_planned = (len(as_specified), kept) == (moved, deployment.replicas - moved)
         previous = self._previous_release(deployment)
+        aside = [s for s in self._state.standbys_of.get(deployment.name, {}).values() if s.running_at]
+        pending += sum(start.stands_down and start.trouble is None for start in aside)
         has_arrived = deployment.has_arrived and not self.is_unknown(deployment)
         return views.DeploymentView(
             name=deployment.name,
@@ -364,6 +368,11 @@ class Renderer:
             preemptible=spec.preemptible,
             reload=deployment.reload,
             reloading=sum(start.has_turn and start.state is State.RUNNING for start in starts),
+            standby=deployment.standby,
+            standing_by=sum(s.standby and s.state is State.RUNNING and s.trouble is None for s in aside),
+            standby_reason=deployment.why_fewer_standbys,
+            activations=deployment.activations,
+            saved_s=round(deployment.saved_s, 3),
         )
 
     def releases(self, deployment: Deployment) -> Iterator[views.ReleaseView]:

@@ -48,11 +48,12 @@ def count(transitions: Iterable[Transition], ended: Iterable[Start], usage: Usag
             and new.running_at
             and new.source
             and type(old) is Start
-            and not (old.running_at or new.member)
+            and (old.standby or not old.running_at)
+            and not (new.member or new.stands_aside)
         ):
-            WAIT.observe(new.source, wait_s := max(0.0, new.running_at - new.waits_from))
+            WAIT.observe(new.source, wait_s := max(0.0, (new.ready_at or 0.0) - new.waits_from))
             usage.waited(new, wait_s)
-            for phase, seconds in new.seconds(new.running_at).items():
+            for phase, seconds in () if new.activated_at else new.seconds(new.running_at).items():
                 PHASES.observe(phase, seconds)
         elif type(new) is Start and new.reloaded and type(old) is Start and not new.member:
             RELOADS.inc(new.reloaded != old.reloaded)
@@ -60,5 +61,5 @@ def count(transitions: Iterable[Transition], ended: Iterable[Start], usage: Usag
         is_counted_elsewhere = start.shown and start.state is not State.REFUSED
         if start.state in index.UNSERVED and start.reason and not (start.is_hidden or is_counted_elsewhere):
             UNSERVED.labels(start.state, start.reason.code).inc()
-        elif start.reason and start.reason.cause == PREEMPTED and not start.member:
+        elif start.reason and start.reason.cause == PREEMPTED and not (start.member or start.standby):
             PREEMPTIONS.inc()

@@ -15,7 +15,7 @@ from weightline.records.loads import LoadKey, Wanted
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.plans import FetchPlan, Recipe
 from weightline.records.reasons import Reason
-from weightline.records.starts import Owner, Start, StartSpec
+from weightline.records.starts import Owner, Role, Start, StartSpec
 
 
 class Write(Data):
@@ -394,6 +394,7 @@ class NoteWishes(Data):
     attached: dict[str, Attachment | None]
     """Those that have changed, by the name that the server knows. None is for one that has gone."""
     is_draining: bool = False
+    role: Role = Role()
 
 
 class BeginPrestart(Data):

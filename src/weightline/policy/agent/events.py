@@ -16,7 +16,7 @@ from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
 from weightline.records.reasons import Reason
 from weightline.records.reports import CopyWork, Meeting
-from weightline.records.starts import Owner, Start, StartSpec
+from weightline.records.starts import Owner, Role, Start, StartSpec
 
 
 class Stamp(NamedTuple):
@@ -89,7 +89,8 @@ class Adoption(Data):
     wish: Wish | None = None
     attached: tuple[Attachment, ...] = ()
     is_draining: bool = False
-    """These three are what NoteWishes has left."""
+    role: Role = Role()
+    """These four are what NoteWishes has left."""
     ports: dict[str, int] = {}
 
 

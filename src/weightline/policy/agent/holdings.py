@@ -398,6 +398,7 @@ class Holdings:
                 meeting=hold.meeting,
                 deployment_id=start.deployment_id,
                 request=start.request,
+                role=start.role,
                 loads=tuple(reported(hold)) if hold.loads else (),
                 prestart=hold.prestart if hold.launched else self.prestarts.of(hold),
             )

@@ -44,8 +44,10 @@ class Restart:
 
 
 def may_run_again(ordered: Start) -> bool:
-    """A group's members would have to restart together. The others are about to change anyway."""
-    is_staying = ordered.state is State.RUNNING and not (ordered.yields_to or ordered.has_turn)
+    """A group's members would have to restart together. The others serve nobody, or are about to change."""
+    is_staying = ordered.state is State.RUNNING and not (
+        ordered.yields_to or ordered.has_turn or ordered.stands_aside
+    )
     return is_staying and ordered.deployment is not None and not ordered.member
 
 

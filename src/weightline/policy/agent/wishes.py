@@ -15,7 +15,7 @@ from weightline.records.attachments import Attachment, Target
 from weightline.records.deployments import Wish
 from weightline.records.orders import Orders
 from weightline.records.reports import UP, Holding
-from weightline.records.starts import Start, State
+from weightline.records.starts import Role, Start, State
 
 
 @dataclass
@@ -28,6 +28,7 @@ class _Kept:
     """Those of which the latest orders show that the catalog lacks them."""
     is_draining: bool = False
     is_drain_lost: bool = False
+    role: Role = field(default_factory=Role)
 
 
 class Wishes:
@@ -42,6 +43,7 @@ class Wishes:
             attached = {each.alias: each for each in server.attached}
             hold, drains = self._holds[server.start.name], server.is_draining
             self._kept[server.start.name] = _Kept(hold, server.wish, attached, (), drains, drains)
+            _follow_role(self._kept[server.start.name], server.role)
 
     def obey(self, orders: Orders) -> None:
         """Call it after the holdings have obeyed, but with the orders as they came."""
@@ -67,8 +69,9 @@ class Wishes:
             begins_to_drain = id in ordered and _drains(start) and not kept.is_draining
             kept.is_draining |= begins_to_drain
             kept.is_drain_lost = kept.is_draining and not (id in ordered and start.state is State.STOPPING)
-            if kept.hold.phase in UP and (news or begins_to_drain or kept.wish != before):
-                self._actions_due.add(NoteWishes(id, kept.wish, news, kept.is_draining))
+            has_new_role = _follow_role(kept, start.role)
+            if kept.hold.phase in UP and (news or begins_to_drain or has_new_role or kept.wish != before):
+                self._actions_due.add(NoteWishes(id, kept.wish, news, kept.is_draining, kept.role))
 
     def unheard(self) -> tuple[Wish, ...]:
         """The newest of each deployment."""
@@ -81,6 +84,16 @@ class Wishes:
             if kept and (kept.lost or kept.is_drain_lost):
                 held = replace(held, attachments=kept.lost, was_draining=kept.is_drain_lost)
             yield held
+
+
+def _follow_role(kept: _Kept, role: Role) -> bool:
+    """Only a catalog that has lost writes gives an earlier one, which changes nothing here."""
+    if role.since <= kept.role.since:
+        return False
+    kept.role = role
+    start = kept.hold.start
+    kept.hold.start = replace(start, standby=False, stands_down=role.stands_aside, role_since=role.since)
+    return True
 
 
 def _drains(start: Start) -> bool:

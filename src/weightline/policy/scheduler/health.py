@@ -5,6 +5,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.policy.telemetry import runs_outdated_runtime, trouble_of
@@ -68,6 +69,18 @@ class Health:
         state = self._cache.state
         self.review(state.machines[state.starts[name].machine or ""])
         self._write(name)
+
+    def rewrite(self, replica: Start, change: Callable[[Start], Start]) -> Start:
+        """Changes all the records of a replica, and brings their reasons up to date in the same commit."""
+        cache, state = self._cache, self._cache.state
+        replica = state.starts[replica.name]
+        bookings = state.bookings(replica)
+        for each in (*bookings, replica) if replica.group else bookings:
+            cache.write(change(each))
+        for each in bookings:
+            if each.state in _SERVING:
+                self.publish_now(each.name)
+        return roster.refresh(cache, replica.name) if replica.group else state.starts[replica.name]
 
     def _write(self, name: str) -> None:
         self._unwritten.pop(name, None)

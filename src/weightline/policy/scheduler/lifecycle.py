@@ -37,6 +37,7 @@ class Lifecycle:
         self.on_member_news: Callable[[Start], None] = lambda _: None
         """A member takes no step alone, but to its end."""
         self.on_reload_news: Callable[[Start], None] = lambda _: None
+        self.on_role_news: Callable[[Start, Holding], None] = lambda *_: None
         self._lately_ended: deque[str] = deque(maxlen=REMEMBERED_ENDS)
         """The sender of an adoption checks the history, but a start can end while the command travels."""
         cache.end_listeners.append(lambda start: self._lately_ended.append(start.name))
@@ -60,6 +61,9 @@ class Lifecycle:
             start = live.get(holding.start_id)
             if start is None or start.attempt != holding.attempt:
                 continue
+            if holding.role.since > start.role_since:
+                self.on_role_news(start, holding)
+                start = live[start.name]
             if start.state is queued:
                 self._follow_queued(machine, start, holding, busy_gpus)
             elif start.state is not running or holding.phase is not ready:
@@ -135,9 +139,12 @@ class Lifecycle:
                     member=held.member,
                     deployment_id=held.deployment_id,
                     request=held.request,
+                    stands_down=held.role.stands_aside,
+                    role_since=held.role.since,
                 )
             )
             is_new = self._adopt_group(cache.state.starts[held.start_id]) if held.member else True
+            self.on_role_news(cache.state.starts[held.start_id], held)
             # Its deployment's next pass would stop a replica that seems to load with no drain.
             self._follow_placed(machine, cache.state.starts[held.start_id], held)
             if deleted:
@@ -145,6 +152,9 @@ class Lifecycle:
                 kept = wishes.get(held.deployment or "")
                 period = kept.limits if kept and kept.id == held.deployment_id else deleted
                 self._starts.disown(cache.state.starts[held.start_id], period.drain_s)
+            elif held.role.stands_aside:
+                if held.deployment not in cache.state.deployments and held.start_id in cache.state.starts:
+                    self._starts.stop(cache.state.starts[held.start_id], DRAIN_S)
             elif held.deployment and is_new and not held.was_draining:
                 count_replica(cache, held.deployment, held)
             if not deleted and was_stopped(cache, found := cache.state.starts[held.start_id]):
@@ -192,6 +202,7 @@ class Lifecycle:
                 cache_dir=holding.cache_dir,
                 model_dir=holding.model_dir,
                 running_at=self._cache.now,
+                reason=start.reason or start.why_aside,
             )
         )
 

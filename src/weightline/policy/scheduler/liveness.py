@@ -251,6 +251,7 @@ class Liveness:
             for start in lost
             if not start.serves_an_outside_server(machine.spec.default_runtime)
             and (start.state is not State.STOPPING or start.drain_s)
+            and not start.standby
         }
         is_heard = self._presence.get(machine.name) is Presence.HEARD
         return dict.fromkeys(reprieves, Reprieve.DRAIN) if is_heard else reprieves

@@ -13,7 +13,6 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.health import Health
 from weightline.policy.scheduler.retention import note_use
@@ -82,17 +81,8 @@ class Reloads:
     def _order(
         self, replica: Start, wanted: Callable[[Start], Wanted | None], has_turn: bool = False
     ) -> Start:
-        return self._rewrite(replica, lambda each: replace(each, reload=wanted(each), has_turn=has_turn))
-
-    def _rewrite(self, replica: Start, change: Callable[[Start], Start]) -> Start:
-        replica = self._state.starts[replica.name]
-        bookings = self._state.bookings(replica)
-        for each in (*bookings, replica) if replica.group else bookings:
-            self._cache.write(change(each))
-        for each in bookings:
-            self._health.publish_now(each.name)
-        return (
-            roster.refresh(self._cache, replica.name) if replica.group else self._state.starts[replica.name]
+        return self._health.rewrite(
+            replica, lambda each: replace(each, reload=wanted(each), has_turn=has_turn)
         )
 
     # What the machines say
@@ -147,7 +137,7 @@ class Reloads:
             )
 
         note_use(cache, [replica.spec.version])
-        self._rewrite(replica, as_served)
+        self._health.rewrite(replica, as_served)
 
     def _holding(self, start: Start) -> Holding | None:
         machine = self._state.machines.get(start.machine or "")

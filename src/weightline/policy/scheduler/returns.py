@@ -9,7 +9,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler import roster
+from weightline.policy.scheduler import roles, roster
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deletions import was_deleted
 from weightline.policy.scheduler.lifecycle import DRAIN_S, Lifecycle
@@ -153,6 +153,7 @@ class Returns:
             launched_as=launched_as,
             decisions=(f"its machine came back from the dead, and still ran the server of {launched_as}",),
         )
+        replica = roles.in_role(replica, roles.latest(servers.values()))
         for name, held in servers.items():
             machine = self._machines[name]
             lost = tuple(each for each in machine.lost if each != held.start_id)

@@ -122,6 +122,7 @@ def _summary(replica: Start, members: Sequence[Start]) -> Start:
         running_at=first.running_at,
         stop_at=first.stop_at,
         drain_s=first.drain_s,
+        stands_down=first.stands_down,
         source=max((each.source for each in members), key=_NEAREST_FIRST.index),
         delays=tuple(sorted(longest, key=lambda delay: delay.since)),
     )

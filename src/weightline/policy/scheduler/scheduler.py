@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
-from weightline.policy.scheduler import deletions, machines, membership, retention, teams, versions
+from weightline.policy.scheduler import deletions, machines, membership, retention, roles, teams, versions
 from weightline.policy.scheduler.anywhere import Anywhere
 from weightline.policy.scheduler.attachments import Attachments
 from weightline.policy.scheduler.cache import SchedulerCache
@@ -126,6 +126,7 @@ class Scheduler:
         )
         self._reloads = Reloads(cache, self._starts, self._health)
         self._lifecycle.on_reload_news = self._reloads.review
+        self._lifecycle.on_role_news = partial(roles.follow, cache.state, self._health)
         self._attachments = Attachments(cache)
         self._spares = Spares(cache, self.planner, self.liveness)
         self._deployments = Deployments(

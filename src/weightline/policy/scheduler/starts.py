@@ -249,7 +249,7 @@ class Starts:
             drain_s = start.drain_s
         if start.state is State.STOPPING and (drain_s or start.stop_at is None):
             return start
-        stopping = replace(start, state=State.STOPPING, stop_at=None)
+        stopping = replace(start, state=State.STOPPING, stop_at=None, stands_down=False)
         if (drain_s or start.rank) and start.state is State.RUNNING:
             stopping = replace(stopping, stop_at=cache.now + drain_s, drain_s=drain_s)
         cache.write(stopping)

@@ -385,9 +385,13 @@ class Attachments:
         state = self._state
         if not (state.attachments or state.bindings) or not self._leading or not (start := new or old):
             return
-        if old and new and old.has_turn and not new.has_turn:
+        if old and new and ((old.has_turn and not new.has_turn) or new.stands_aside):
             self._moves.replicas.pop(new.name, None)
-        if old and new and (old.state, old.is_serving) == (new.state, new.is_serving):
+        if (
+            old
+            and new
+            and (old.state, old.is_serving, old.standby) == (new.state, new.is_serving, new.standby)
+        ):
             return
         self._due |= dict.fromkeys(state.attachments_of.get(Target(start.name, True), ()))
         self._due |= {each.attachment: None for each in state.bindings_on.get(start.name, {}).values()}

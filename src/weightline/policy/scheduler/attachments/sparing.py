@@ -55,7 +55,7 @@ class Sparing:
 
     def _trouble_of(self, id: str) -> Code | None:
         replica = self._state.starts[id]
-        return replica.reason.code if replica.reason and not replica.has_turn else None
+        return replica.trouble.code if replica.trouble and not replica.has_turn else None
 
     def _has_suspect(self, replica: Start) -> bool:
         bindings = reversed(self._state.bindings_on.get(replica.name, {}).values())

@@ -80,7 +80,9 @@ class Spreading:
             self._failed[binding.start] = binding
         elif is_current and binding.stage is not Stage.DETACHING and binding.start not in self._current:
             self._current[binding.start] = binding
-        elif not is_current and binding.stage is Stage.ATTACHED:
+        elif (
+            not (is_current or self._state.starts[binding.start].standby) and binding.stage is Stage.ATTACHED
+        ):
             self._outdated[binding.start] = binding
         else:
             self._bindings.release(binding)
@@ -104,10 +106,11 @@ class Spreading:
         return self._has_room(replica)
 
     def _with_room(self) -> list[Start]:
-        """The replicas that have it, or could be given it now."""
+        """The replicas that have it, or could be given it now. Standbys are chosen last, as none serves."""
+        state, target = self._state, self._wish.target
         return [
             each
-            for each in self._state.replicas_of(self._wish.target)
+            for each in (state.replicas_of(target) if target.is_start else state.with_standbys(target.name))
             if each.state in _LAUNCHED
             and each.name not in self._failed
             and not self._has_its_own(each)

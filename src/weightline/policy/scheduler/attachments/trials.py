@@ -162,7 +162,7 @@ class Trials:
         """Whether another server that has the attachment has crashed, and has yet to end."""
         others = filter(self._may_be_loaded, self._state.bindings_of[binding.attachment].values())
         replicas = (self._state.starts.get(each.start) for each in others if each.start != binding.start)
-        return any(each and each.reason and each.reason.code in CRASHES for each in replicas)
+        return any(each and each.trouble and each.trouble.code in CRASHES for each in replicas)
 
     def _is_suspect(self, binding: Binding) -> bool:
         wish = self.attachment_of(binding)

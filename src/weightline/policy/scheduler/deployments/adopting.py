@@ -56,7 +56,7 @@ def _succeeds_another(cache: SchedulerCache, wish: Wish) -> bool:
 def _give_up_namesake(cache: SchedulerCache, starts: Starts, earlier: Deployment, by: Stamp) -> None:
     """A later deployment has its name, so a lost write had deleted it."""
     deletions.note_deletion(cache, earlier, by)
-    for start in list(cache.state.starts_of_deployment[earlier.name].values()):
+    for start in cache.state.with_standbys(earlier.name):
         # A replica that was adopted with no id may be either's.
         is_its = (start.deployment_id or start.incarnation) and start.deployment_id < by
         # A write has confirmed this release since, and meant whichever deployment has the name.

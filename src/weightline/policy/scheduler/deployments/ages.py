@@ -26,7 +26,7 @@ class Ages:
 
     def _changed(self, old: Start | None, new: Start | None) -> None:
         if new and new.deployment and new.state is State.RUNNING:
-            if old and old.reloaded != new.reloaded:
+            if old and (old.reloaded, old.standby) != (new.reloaded, new.standby):
                 self._running_since.pop(new.name, None)
                 self._well_since.pop(new.name, None)
             self._running_since.setdefault(new.name, self._cache.working_s)

@@ -1,6 +1,7 @@
 """A deployment's live replicas, sorted by the part that each plays in it."""
 
 from collections import Counter
+from collections.abc import Callable
 from enum import IntEnum
 from operator import countOf
 
@@ -92,12 +93,15 @@ class Census:
             by_worth = self.current_by_worth()
             self.current, self.old = by_worth[: plan.wanted], self.old + by_worth[plan.wanted :]
 
-    def stop(self, start: Start, group: list[Start]) -> None:
+    def stop(
+        self, start: Start, group: list[Start], is_kept: Callable[[Start], bool] = lambda _: False
+    ) -> None:
+        """`is_kept` may take it over as a standby instead."""
         group.remove(start)
         if not self._attachments.may_stop(start):
             # This pass plans as if it were stopping, and a later one stops it.
             self.stopping.append(start)
-        elif (stopping := self._starts.stop(start)).state is State.STOPPING:
+        elif not is_kept(start) and (stopping := self._starts.stop(start)).state is State.STOPPING:
             self.stopping.append(stopping)
 
     def condition(self, start: Start) -> Condition:
@@ -156,6 +160,13 @@ class Census:
     @property
     def proven(self) -> int:
         return sum(self.condition(start) is Condition.PROVEN for start in self.current)
+
+    @property
+    def ailing(self) -> int:
+        """How many current replicas have left the endpoints, and get a ready standby beside them."""
+        if not self._deployment.standby or self.plan.is_partial or self.plan.holds:
+            return 0
+        return sum(s.state is State.RUNNING and s.name in self._health.troubles for s in self.current)
 
     @property
     def missing(self) -> int:

@@ -20,7 +20,7 @@ from weightline.records.commands import ChangeDeployment, DeleteDeployment, SetD
 from weightline.records.deployments import Deployment, Desired, Given
 from weightline.records.machines import Machine
 from weightline.records.reasons import REBOOT_UNPROVEN, Code, Reason, WeightlineError
-from weightline.records.starts import LEFTOVER_CAUSES, Start, State
+from weightline.records.starts import LEFTOVER_CAUSES, PIN_RUNTIMES, Start, State
 from weightline.records.teams import Team, owner_of
 from weightline.records.versions import Version
 
@@ -83,14 +83,17 @@ class Deployments:
             given = Given(given.gpus and known.given.gpus, given.machines and known.given.machines, same)
         asked = Desired(name, command.spec, command.replicas, command.limits, self._cache.now)
         asked = replace(asked, canary=canary or None, reload=bool(reload), given=given)
+        standby = (known.standby if known else 0) if command.standby is UNSET else command.standby
+        asked = replace(asked, standby=standby)
+        of_count = (*naming.OF_COUNT, *["standby"] * (command.standby is not UNSET))
         named = [field for field in ("canary", "reload") if getattr(command, field) is not UNSET]
         # With an `etag`, it only repeats a release that it has read here, so that confirms no guess.
         has_read = known is not None and known.restored and known.etag in (command.if_match or ())
         if known and has_read and desired.is_present(self._cache, known, command.spec):
             canary = known.canary if command.canary is UNSET else asked.canary
-            self._set(replace(asked, canary=canary), command, naming.OF_COUNT)
+            self._set(replace(asked, canary=canary), command, of_count)
         else:
-            self._set(asked, command, (*naming.OF_COUNT, *naming.OF_SPEC, *named))
+            self._set(asked, command, (*of_count, *naming.OF_SPEC, *named))
 
     def change(self, command: ChangeDeployment) -> None:
         name = command.name
@@ -101,7 +104,7 @@ class Deployments:
 
     def delete(self, command: DeleteDeployment) -> list[Start]:
         desired.check_etag(known := self._find(command.name), command.name, command.if_match)
-        replicas = list(self._cache.state.starts_of_deployment[command.name].values())
+        replicas = self._cache.state.with_standbys(command.name)
         stopped = [self._context.starts.disown(start, known.limits.drain_s) for start in replicas]
         self._cache.write(Deletion(Deployment, command.name))
         deletions.note_deletion(self._cache, known, self._cache.stamp())
@@ -114,7 +117,9 @@ class Deployments:
 
     def sweep(self) -> None:
         now_s = self._cache.working_s
-        self._due |= {name: None for name, rollout in self._rollouts.items() if rollout.next_look_s <= now_s}
+        for name, rollout in self._rollouts.items():
+            if rollout.next_look_s <= now_s or rollout.standbys.is_due:
+                self._due[name] = None
         spares = self._context.spares
         warmed = spares.to_warm
         spares.review()
@@ -252,6 +257,9 @@ class Deployments:
             refuse_unused(cache.state, spec, known.spec.with_versions if known else ())
         if known:
             spec = spec.ranked_as(known.spec)
+        if asked.standby and spec.runtime in PIN_RUNTIMES:
+            message = f"the runtime `{spec.runtime}` has no server that could stand by; set `standby` to 0"
+            raise WeightlineError(Code.BAD_REQUEST, message)
         if (
             known
             and known.spec.runtime != spec.runtime
@@ -388,6 +396,10 @@ class Deployments:
     def _ended(self, start: Start) -> None:
         known = self._cache.state.deployment_of(start)
         if known is None or start.replica_id in known.stuck:
+            return
+        if start.stands_aside:
+            if start.state is State.FAILED and not start.member:
+                self._rollout(known).standbys.failed(start)
             return
         # A roll may have freed a failed replica's room, and needs it for another try or to go back.
         is_rolling = known.last_good not in (None, known.spec)

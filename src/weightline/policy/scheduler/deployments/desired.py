@@ -20,7 +20,7 @@ from weightline.records.teams import owner_of
 
 RELEASES_KEPT = 10
 _OF_EVERY_RELEASE = (
-    *("id", "revision", "copied", "stuck"),
+    *("id", "revision", "copied", "stuck", "activations", "saved_s"),
     *("restored", "basis", "named", "unknown_since", "adopted", "guessed", "stale"),
 )
 
@@ -87,7 +87,7 @@ def release_unknown(known: Deployment) -> WeightlineError:
 
 def check_access(cache: SchedulerCache, asker: Asker, known: Deployment | None, asked: Deployment) -> None:
     """A team's write may leave another team's version running, but never gives it a further server."""
-    grows = known is None or asked.replicas > known.replicas
+    grows = known is None or asked.replicas > known.replicas or asked.standby > known.standby
     moves = known is None or (known.spec.ranked_as(asked.spec), known.canary) != (asked.spec, asked.canary)
     versions = asked.spec.versions if grows or moves else ()
     if grows or (moves and asked.canary):

@@ -9,7 +9,7 @@ from weightline.records.starts import StartSpec
 
 def rank_replicas(cache: SchedulerCache, deployment: Deployment) -> None:
     model = deployment.spec
-    for replica in list(cache.state.starts_of_deployment[deployment.name].values()):
+    for replica in cache.state.with_standbys(deployment.name):
         if _differs(replica.spec, model):
             for start in (*cache.state.bookings(replica), replica) if replica.group else (replica,):
                 cache.write(replace(start, spec=start.spec.ranked_as(model)))

@@ -18,6 +18,8 @@ These invariants hold after every pass, and `tests/simulation/` checks them unde
 10. Canary. No replica of the new release is added beyond the canary's count, or beyond one during a halt.
     That one is beside the count. With no room there, it gets a good replica's place ever more seldom.
 11. Reload. A replica that leaves the endpoints to take a release in place counts as stopped in 1 and 6.
+12. Standbys. They count in none of these. One is activated only where its release could be started, or
+    within the surge beside a replica that has left the endpoints. To stand down counts as a stop.
 
 Nothing here reads the wall clock. What is kept in memory only delays things, so a new leader does without it.
 """
@@ -39,10 +41,12 @@ from weightline.policy.scheduler.deployments.outgoing_groups import OutgoingGrou
 from weightline.policy.scheduler.deployments.plan import plan_for
 from weightline.policy.scheduler.deployments.reloading import Reloading
 from weightline.policy.scheduler.deployments.room import Room, by_machine
+from weightline.policy.scheduler.deployments.standbys import Standbys
 from weightline.policy.scheduler.deployments.supply import Supply
 from weightline.records.deployments import UNPLACEABLE, Deployment
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import Start, StartSpec, State
+from weightline.records.teams import owner_of
 
 WARM_GRACE_S = 5.0
 """How long a machine has to begin fetching the next version before its replica may be stopped for room."""
@@ -63,6 +67,7 @@ class Rollout:
     def __init__(self, context: Context, ages: Ages, deployment: Deployment) -> None:
         self.spec = deployment.spec
         self.failures = Failures(context, ages, deployment)
+        self.standbys = Standbys(context, ages, deployment)
         self.to_warm: dict[str, list[str]] = {}
         """By copy, the machines that should fetch the new release while their old replicas still serve."""
         self.waits_for_room = False
@@ -108,7 +113,8 @@ class Rollout:
             specs = filter(None, (self._plan.new, self._plan.good))
             reloading.give_turns({spec.version for spec in specs if self.failures.is_paused(spec)})
         self.unfinished |= reloading.unfinished
-        return self._conclude(refusal, reloading.hindrance() if census.moving else None)
+        after = self._conclude(refusal, reloading.hindrance() if census.moving else None)
+        return self.standbys.tend(after, may_launch=self.lack <= 0)
 
     @property
     def lack(self) -> int:
@@ -136,6 +142,7 @@ class Rollout:
             standing=min(deployment.replicas, max(deployment.standing, running_old)),
             has_served=deployment.has_served or (census.proven > 0 and not plan.holds),
         )
+        self.standbys.prepare(self._deployment, plan)
         self._has_displaced &= plan.lent > 0
         rests = deployment.halted and not plan.lent
         if rests or deployment.canary != self._warming_for:
@@ -158,6 +165,9 @@ class Rollout:
     def _stop_surplus(self) -> None:
         census = self._census
         keep = max(self._plan.wanted, sum(map(census.is_spared, census.current)))
+        if (ailing := census.ailing) and len(census.current) - ailing <= keep and not self._deployment.shed:
+            # Each recovers or fails by itself, and a failure must count.
+            keep = min(keep + ailing, self._deployment.most_replicas)
         if len(census.current) > keep:
             census.current = sorted(census.current_by_worth(), key=lambda start: not census.is_spared(start))
             unsure = sum(census.condition(start) is Condition.UNREACHABLE for start in census.current[:keep])
@@ -175,7 +185,7 @@ class Rollout:
             for start in list(surplus):
                 if len(self._scaled_down) < self._deployment.shed:
                     self._scaled_down[start.name] = self._deployment.replicas
-                census.stop(start, surplus)
+                census.stop(start, surplus, self.standbys.take)
 
     def _stop_replaced(self) -> None:
         """Stops the old replicas without which the count is met, and those that will never be of use."""
@@ -187,7 +197,7 @@ class Rollout:
                 # Beside a canary, it is the helpers that go.
                 order.sort(key=lambda start: (census.must_go(start), start.name), reverse=True)
             for start in order[:spare]:
-                census.stop(start, census.old)
+                census.stop(start, census.old, self.standbys.take)
         short = count - census.available + sum(map(census.must_go, census.serving_old))
         replaced = census.is_replaced
         for start in sorted(census.not_moving(census.old), key=census.condition):
@@ -231,6 +241,8 @@ class Rollout:
         if census.moving and not plan.is_retry:
             goal = max(goal, deployment.replicas + census.helpers - len(census.current) - census.missing)
         self._start_stand_ins(goal)
+        if not plan.is_retry:
+            self._activate()
         if census.missing <= 0 or not (self._presses or census.has_kept):
             self._start_stand_ins(deployment.replicas if plan.is_retry else 0)
             return None
@@ -244,6 +256,17 @@ class Rollout:
             coming = sum(map(len, self._clearing(refusal).values()))
             self._start_stand_ins(max(goal, full - len(census.current) - coming), self._clearing(refusal))
         return refusal
+
+    def _activate(self) -> None:
+        """A pause only prevents a busy loop, so it holds back no standby that is ready."""
+        census, new, state = self._census, self._plan.new, self._cache.state
+        if self._deployment.name in state.standbys_of:
+            stands_in = self._lacking_stand_ins > 0
+            count = min(census.missing, census.headroom(stands_in=stands_in))
+            census.current += self.standbys.activate(new, count, only_ready=self._paused)
+            if census.missing <= 0 < (count := min(census.missing + census.ailing, census.headroom())):
+                count, _ = state.quotas.fit(owner_of(self._deployment.name, state.teams), new, count)
+                census.current += self.standbys.activate(new, count, only_ready=True)
 
     def _start_new(self) -> Reason | None:
         census, deployment, new = self._census, self._deployment, self._plan.new
@@ -280,7 +303,9 @@ class Rollout:
         census, deployment = self._census, self._deployment
         if self._plan.good is None or (count := goal - len(census.staying_old)) <= 0:
             return
-        if good := self._stand_in:
+        most = min(count, census.headroom(stands_in=True))
+        census.old += self.standbys.activate(self._plan.good, most, only_ready=self._stand_in is None)
+        if (count := goal - len(census.staying_old)) > 0 and (good := self._stand_in):
             # The planner spreads each release apart, and the old replicas may be of several.
             bookings = self._cache.state.bookings
             groups = by_machine(each for start in census.staying_old for each in bookings(start)).items()

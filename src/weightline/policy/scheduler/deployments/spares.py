@@ -63,7 +63,7 @@ class Spares:
             may_fetch = not self._liveness.is_booting(machine)
             for start in state.starts_on[machine].values():
                 deployment = state.deployments.get(start.deployment or "")
-                if deployment is None or deployment.stale or start.member:
+                if deployment is None or deployment.stale or start.member or start.stands_aside:
                     continue
                 if start.name not in self._spares and self.gives_up(start):
                     replaced.add(start.name)
@@ -84,6 +84,6 @@ class Spares:
             restarted
             and start.machine
             and start.deployment in self._cache.state.deployments
-            and not start.member
+            and not (start.member or start.stands_aside)
         ):
             self._vacated.setdefault(start.deployment, []).append(start.machine)

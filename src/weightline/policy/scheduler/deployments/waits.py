@@ -25,7 +25,9 @@ def after_pass(
     moments = deque([*_each(deployment), *[cache.now] * (count := lack + len(started))][:count])
     for start in map(cache.state.starts.__getitem__, started):
         is_first = start.spec == deployment.target or moments[0] < (deployment.released_at or 0.0)
-        if (at := moments.popleft() if is_first else moments.pop()) < start.created_at:
+        if (at := moments.popleft() if is_first else moments.pop()) < (
+            start.activated_at or start.created_at
+        ):
             cache.write(replace(start, wanted_at=at))
     return _with(deployment, moments)
 

@@ -1,0 +1,212 @@
+"""A deployment's standbys: further replicas that are ready on idle GPUs, and that count for nothing else.
+
+The rollout activates one wherever it would have started a replica of that release, and offers the replicas
+that it has too many of. The rest of a pass never sees them. Each is in one of three stages:
+
+1. *Standing down.* It has left the endpoints, and drains like a replica that is stopped.
+2. *Starting.* It was made as a standby, or was taken over before it had served.
+3. *Ready.* Only its reason keeps it out of the endpoints.
+"""
+
+import math
+from functools import partial
+
+from msgspec.structs import replace
+
+from weightline.policy.scheduler import roles
+from weightline.policy.scheduler.deployments.ages import Ages
+from weightline.policy.scheduler.deployments.context import Context
+from weightline.policy.scheduler.deployments.failures import BackOff
+from weightline.policy.scheduler.deployments.plan import STEADY_AFTER_S, Plan
+from weightline.policy.scheduler.deployments.shares import may_activate, standbys_allowed
+from weightline.records.deployments import Deployment
+from weightline.records.levels import STANDBYS_LEVEL
+from weightline.records.machines import Duty, Machine
+from weightline.records.reasons import Code, Reason
+from weightline.records.starts import UNKILLABLE, Role, Start, StartSpec, State
+
+LOOK_AGAIN_S = 2.0
+"""How often a deployment that lacks standbys looks for idle GPUs."""
+STARTS_PER_PASS = 100
+_FURTHEST_FIRST = (State.RUNNING, State.PLACED, State.QUEUED)
+_SHARED_OUT = Reason(Code.NO_CAPACITY, "its share of the idle GPUs has room for no more", "share")
+
+
+class Standbys:
+    """Those of one Rollout. What it remembers only delays launches, so a new leader does without it."""
+
+    def __init__(self, context: Context, ages: Ages, deployment: Deployment) -> None:
+        self._context, self._cache, self._ages = context, context.cache, ages
+        self._rewrite = context.health.rewrite
+        self._deployment, self._release = deployment, deployment.spec
+        self._allowed, self._saved_s = 0, list[float]()
+        self._back_off, self._failed_on = BackOff(), dict[str, None]()
+        self._next_look_s = math.inf
+
+    @property
+    def is_due(self) -> bool:
+        """Whether it needs a pass, although none of its records has changed."""
+        if self._next_look_s <= self._cache.working_s:
+            return True
+        known = self._cache.state.deployments.get(self._deployment.name) if self._deployment.standby else None
+        return known is not None and standbys_allowed(self._context, known) != self._allowed
+
+    def prepare(self, deployment: Deployment, plan: Plan) -> None:
+        """Standbys run the release that the next replica would, or the one that would replace a loss."""
+        is_untried = deployment.standing > 0 and not deployment.has_served
+        self._deployment = deployment
+        self._release = plan.good if plan.good and (plan.is_partial or is_untried) else plan.new
+        known = self._cache.state.deployments[deployment.name]
+        self._allowed = standbys_allowed(self._context, known) if known.standby else 0
+
+    def activate(self, spec: StartSpec, count: int, only_ready: bool = False) -> list[Start]:
+        """Returns at most so many replicas of that release, which serve from this commit on or once ready."""
+        cache, activated = self._cache, list[Start]()
+        if count <= 0 or not self._live or self._bar_to(spec):
+            return activated
+        for start in self._best_first():
+            is_of_use = start.spec == spec and (self._is_ready(start) or not (only_ready or start.running_at))
+            if len(activated) < count and is_of_use and self._may_serve(start):
+                change = partial(_active, role=Role(False, cache.stamp()), now=cache.now)
+                activated.append(self._rewrite(start, change))
+                if start.standby:
+                    self._saved_s.append(max(0.0, (start.running_at or cache.now) - start.created_at))
+        return activated
+
+    def take(self, replica: Start) -> bool:
+        """Keeps a replica that would be stopped, unless it has enough that are as far."""
+        if not self._allowed or replica.reason or replica.reload or replica.yields_to:
+            return False
+        rivals = sum(_progress(each) <= _progress(replica) for each in self._live if not self._is_unfit(each))
+        if rivals >= self._allowed or self._is_unfit(replica) or not self._is_heard(replica):
+            return False
+        role = Role(True, self._cache.stamp())
+        self._rewrite(replica, lambda each: roles.in_role(each, role))
+        return True
+
+    def tend(self, deployment: Deployment, may_launch: bool) -> Deployment:
+        """Ends the pass, and returns the deployment's record with what there is to say of its standbys."""
+        if not (deployment.standby or deployment.why_fewer_standbys or self._live or self._saved_s):
+            self._next_look_s = math.inf
+            return deployment
+        kept = 0
+        for start in self._best_first():
+            if start.stands_down and not self._is_heard(start):
+                continue  # After a restore it may be serving.
+            if kept >= self._allowed or self._is_unfit(start):
+                self._context.starts.stop(start)
+                continue
+            kept += 1
+            if start.stands_down and start.stop_at is None:
+                self._drain(start)
+        lack = self._allowed - kept
+        why = self._launch(lack) if lack > 0 and may_launch else None
+        why = why or (_SHARED_OUT if self._allowed < deployment.standby else None)
+        before, saved_s, self._saved_s = deployment.why_fewer_standbys, self._saved_s, []
+        is_in_doubt = any(start.trouble or start.state is State.QUEUED for start in self._live)
+        self._next_look_s = self._cache.working_s + LOOK_AGAIN_S if lack > 0 or is_in_doubt else math.inf
+        return replace(
+            deployment,
+            # A refusal's wording may change at each look, which is not worth a commit.
+            why_fewer_standbys=before if before and why and _kind(before) == _kind(why) else why,
+            activations=deployment.activations + len(saved_s),
+            saved_s=deployment.saved_s + sum(saved_s),
+        )
+
+    def failed(self, start: Start) -> None:
+        """Pauses the launches, for longer with each round. Nothing else is held against the release."""
+        now_s, ran_s = self._cache.working_s, self._ages.ran_s(start)
+        if now_s - self._back_off.failed_s >= STEADY_AFTER_S:
+            self._back_off, self._failed_on = BackOff(), {}
+        if start.spec == self._release and start.reason:
+            self._back_off.failed(start, (each.name for each in self._live), 0, now_s - ran_s)
+            message = f"a standby has failed: {start.reason.message}"
+            self._back_off.failed_s, self._back_off.reason = now_s, replace(start.reason, message=message)
+            self._failed_on |= dict.fromkeys(start.machines)
+
+    @property
+    def _live(self) -> list[Start]:
+        starts = self._cache.state.standbys_of.get(self._deployment.name)
+        return [each for each in starts.values() if each.state is not State.STOPPING] if starts else []
+
+    def _best_first(self) -> list[Start]:
+        """Of equals, one that has only just left the endpoints comes first, since its caches are warm."""
+        bound = self._cache.state.bindings_on
+
+        def rank(start: Start) -> tuple[object, ...]:
+            arriving = any(each.is_arriving for each in bound.get(start.name, {}).values())
+            return _progress(start), start.trouble is not None, arriving, start.standby, start.name
+
+        return sorted(self._live, key=rank)
+
+    def _bar_to(self, spec: StartSpec) -> bool:
+        is_unknown = self._deployment.stale or self._cache.state.deleted_deployments.awaits_facts
+        return is_unknown or self._cache.retirement(spec) is not None
+
+    def _machines_of(self, start: Start) -> list[Machine | None]:
+        state = self._cache.state
+        return [state.machines.get(each.machine or "") for each in state.bookings(start)]
+
+    def _is_heard(self, start: Start) -> bool:
+        machines, is_silent = self._machines_of(start), self._context.liveness.is_silent
+        return len(machines) == (start.spec.machines or 1) and all(
+            each and self._cache.report_of(each) and not is_silent(each.name) for each in machines
+        )
+
+    def _is_ready(self, start: Start) -> bool:
+        trouble = self._context.health.troubles.get(start.name)
+        return start.state is State.RUNNING and replace(start, reason=trouble).trouble is None
+
+    def _may_serve(self, start: Start) -> bool:
+        is_sound = self._is_heard(start) and not (self._is_spent(start) or start.reload)
+        return is_sound and may_activate(self._context, start)
+
+    def _is_unfit(self, start: Start) -> bool:
+        return start.spec != self._release or self._bar_to(start.spec) or self._is_spent(start)
+
+    def _is_spent(self, start: Start) -> bool:
+        """Whether it could not be activated where it is, or would not be what is started today."""
+        context, is_stuck = self._context, start.reason is not None and start.reason.cause == UNKILLABLE
+        return bool(is_stuck or start.yields_to or start.name in context.health.outdated) or not all(
+            each
+            and each.duty is Duty.ACTIVE
+            and each.spec.level >= STANDBYS_LEVEL
+            and context.liveness.given_up_s(each.name) is None
+            and not start.serves_an_outside_server(each.spec.default_runtime)
+            for each in self._machines_of(start)
+        )
+
+    def _drain(self, start: Start) -> None:
+        """Begins its drain, or makes it a standby once that is over."""
+        drain_s, now = self._deployment.limits.drain_s, self._cache.now
+        if start.state is State.RUNNING and drain_s and start.drain_s is None:
+            self._rewrite(
+                start, lambda s: s if s.rank else replace(s, stop_at=now + drain_s, drain_s=drain_s)
+            )
+        else:
+            self._rewrite(start, lambda each: replace(each, standby=True, stands_down=False, drain_s=None))
+
+    def _launch(self, count: int) -> Reason | None:
+        """Returns why it has started fewer."""
+        spec, name, refusal = self._release, self._deployment.name, None
+        suspects = [*self._failed_on, *self._deployment.failed_on]
+        if self._cache.working_s < self._back_off.until_s:
+            return self._back_off.reason
+        count = 0 if self._deployment.stale else min(count, STARTS_PER_PASS)
+        for avoid in [suspects, []] if suspects else [[]]:
+            admitted, refusal = self._context.starts.admit(spec, count, name, avoid, standby=True)
+            count -= len(admitted)
+        return refusal
+
+
+def _progress(start: Start) -> int:
+    return _FURTHEST_FIRST.index(start.state)
+
+
+def _active(start: Start, role: Role, now: float) -> Start:
+    start = replace(start, activated_at=now, wanted_at=None) if start.standby else start
+    return roles.in_role(start, role)
+
+
+def _kind(reason: Reason) -> tuple[Code, str | None]:
+    return reason.code, reason.cause
