@@ -33,6 +33,7 @@ from tests.support.simulation.retention import simulate_retention
 from tests.support.simulation.rollouts import simulate_restarts, simulate_rollouts
 from tests.support.simulation.set_back import simulate_set_back
 from tests.support.simulation.small_rolls import simulate_small_roll
+from tests.support.simulation.standbys import simulate_standbys
 from tests.support.simulation.storms import simulate_storms
 from tests.support.simulation.summaries import simulate_summaries
 from tests.support.simulation.teams import simulate_teams
@@ -77,6 +78,7 @@ def main() -> None:
         ("--memberships", simulate_memberships, "simulate sites that join, leave, lie and are restored"),
         ("--priorities", simulate_priorities, "simulate faults while starts preempt each other"),
         ("--attachments", simulate_attachments, "simulate faults while attachments come, change and go"),
+        ("--standbys", simulate_standbys, "simulate standbys beside rolls, groups, restores and the rest"),
         ("--storms", simulate_storms, "simulate power cuts, long partitions and crashes with no catalog"),
         ("--queues", simulate_queue, "simulate groups that wait their turns on a full fleet"),
         ("--quotas", simulate_quotas, "simulate teams that ask for more than their quotas"),

@@ -67,6 +67,8 @@ class CommitChecker:
             assert awaited or not replica or replica.state is State.STOPPING, f"a part of {name} is offered"
         else:
             assert {each.state for each in members.values()} == {replica.state}, f"{name} is not of one state"
+            roles = {(each.standby, each.stands_down) for each in (replica, *members.values())}
+            assert len(roles) == 1 or replica.state is State.STOPPING, f"a part of {name} stands by"
             assert replica.reason or not any(each.reason for each in members.values()) or replica.group.fate
         machines = [each.machine for each in members.values() if each.machine]
         assert len(set(machines)) == len(machines), f"two members of {name} share a machine"
@@ -85,6 +87,8 @@ class CommitChecker:
         assert new.has_turn or not new.is_loading, f"{new.name} loads out of turn"
         is_offered = new.state is State.RUNNING and new.reason is None
         assert not (is_offered and new.has_turn), f"{new.name} is offered during its turn to reload"
+        assert not (is_offered and new.stands_aside), f"the standby {new.name} is offered"
+        assert not (new.standby and new.stands_down), f"{new.name} may be killed while it drains"
         if new.state is not State.QUEUED:
             first = self.placed_on.setdefault(new.name, new.machine)
             assert first == new.machine, f"{new.name} moved once placed"

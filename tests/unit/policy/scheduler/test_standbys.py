@@ -1,0 +1,260 @@
+"""Standbys serve in one commit when they are needed, and count for nothing until then."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.policy.attaching import AttachingFleet
+from tests.support.policy.deployments import LOAD_S, change, chat, crash, move, run_until
+from tests.support.policy.scheduling import Fleet, holding
+from weightline.records import commands
+from weightline.records.deployments import DeploymentChanges
+from weightline.records.machines import Duty
+from weightline.records.reasons import Code, Reason
+from weightline.records.reports import Phase
+from weightline.records.starts import Start, State
+
+
+def deployed(replicas: int, standby: int, size: int = 8, **more: object) -> AttachingFleet:
+    fleet = AttachingFleet(size)
+    fleet.loads = lambda start: fleet.age_s(start) < LOAD_S
+    changes = DeploymentChanges("m:1", replicas, standby=standby, **more)
+    assert fleet.submit(commands.ChangeDeployment("chat", changes, create=True)).refusal is None
+    fleet.run(3 * LOAD_S)
+    return fleet
+
+
+def serving(fleet: Fleet) -> set[str]:
+    return {start.name for start in fleet.running() if start.is_serving and not start.member}
+
+
+def standbys(fleet: Fleet) -> list[Start]:
+    starts = fleet.catalog.standbys_of["chat"].values()
+    return [start for start in starts if start.standby and start.state is not State.STOPPING]
+
+
+def ready(fleet: Fleet) -> set[str]:
+    return {start.name for start in standbys(fleet) if start.state is State.RUNNING}
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_higher_count_serves_in_its_own_commit_and_standbys_follow(machines):
+    fleet = deployed(1, 2, size=10, machines=machines)
+    before, waiting = serving(fleet), ready(fleet)
+    assert (len(before), len(waiting)) == (1, 2)
+    change(fleet, replicas=3)
+    assert serving(fleet) == before | waiting and not fleet.ended
+    assert chat(fleet).activations == 2 and chat(fleet).saved_s >= 2 * LOAD_S
+    fleet.run(3 * LOAD_S)
+    assert len(ready(fleet)) == 2 and len(serving(fleet)) == 3
+
+
+def test_those_that_are_ready_go_first_and_then_those_that_are_starting():
+    fleet = deployed(0, 1)
+    first = ready(fleet)
+    change(fleet, standby=2)
+    run_until(fleet, lambda: any(start.state is State.PLACED for start in standbys(fleet)))
+    both = {start.name for start in standbys(fleet)}
+    change(fleet, replicas=1)
+    assert serving(fleet) == first
+    change(fleet, replicas=2)
+    assert fleet.catalog.starts_of_deployment["chat"].keys() == both
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_lower_count_leaves_standbys_after_their_drain(machines):
+    fleet = deployed(3, 0, size=3 * machines, machines=machines, drain_s=4)
+    before = serving(fleet)
+    change(fleet, replicas=0, standby=2)
+    fleet.run(3.5)
+    assert not serving(fleet) and not standbys(fleet)
+    fleet.run(2)
+    assert len(ready(fleet)) == 2 and ready(fleet) < before
+
+
+def test_a_count_that_comes_back_ends_the_drain():
+    fleet = deployed(2, 1, size=2, drain_s=60)
+    before = serving(fleet)
+    change(fleet, replicas=1)
+    fleet.run(1)
+    change(fleet, replicas=2)
+    fleet.run(90)
+    assert serving(fleet) == before and not fleet.ended and not chat(fleet).activations
+
+
+def test_one_that_is_stopped_while_it_stands_down_keeps_its_drain():
+    fleet = deployed(1, 1, size=1, drain_s=10)
+    change(fleet, replicas=0)
+    fleet.run(4)
+    change(fleet, standby=0)
+    fleet.run(5.5)
+    assert not fleet.ended
+    fleet.run(2)
+    assert not fleet.catalog.starts
+
+
+def test_each_replica_that_dies_is_replaced_at_once_whatever_the_pause():
+    fleet = deployed(1, 6)
+    for _ in range(5):
+        waiting = ready(fleet)
+        crash(fleet, *(fleet.catalog.starts[name] for name in serving(fleet)))
+        fleet.run(0.25)
+        assert len(serving(fleet)) == 1 and serving(fleet) <= waiting
+    assert chat(fleet).failures == 5
+
+
+def test_a_server_that_is_down_is_replaced_before_its_processes_have_gone_and_its_failure_counts():
+    fleet = deployed(1, 1)
+    (replica,), waiting = map(fleet.catalog.starts.get, serving(fleet)), ready(fleet)
+    down = Reason(Code.SERVER_EXITED, "exit status 1", "processes_remain")
+    for _ in range(2):
+        fleet.report(replica.machine, holding(replica, Phase.READY, down))
+        fleet.commit()
+        assert serving(fleet) == waiting and fleet.latest(replica).state is State.RUNNING
+    crash(fleet, replica)
+    fleet.run(0.25)
+    assert fleet.latest(replica).state is State.FAILED and chat(fleet).crashes == 1
+
+
+def test_one_serves_while_a_machine_is_silent_and_stands_by_again_when_that_is_back():
+    fleet = deployed(1, 1, size=2)
+    (replica,), waiting = map(fleet.catalog.starts.get, serving(fleet)), ready(fleet)
+    fleet.silence(replica.machine)
+    fleet.run(0.25)
+    assert serving(fleet) == waiting
+    fleet.restore(replica.machine)
+    fleet.run(10)
+    assert len(serving(fleet)) == len(ready(fleet)) == 1 and not fleet.ended
+
+
+@pytest.mark.parametrize("trouble", ["unhealthy", "silent", "cordoned", "retired"])
+def test_none_is_activated_where_no_replica_could_serve(trouble):
+    fleet = deployed(1, 1, size=2)
+    (standby,), (replica,) = standbys(fleet), fleet.catalog.starts_of_deployment["chat"].values()
+    match trouble:
+        case "unhealthy":
+            fleet.unhealthy.add(standby.name)
+        case "silent":
+            fleet.silence(standby.machine)
+        case "cordoned":
+            fleet.scheduler.submit(commands.SetDuty((standby.machine,), Duty.CORDONED), fleet.now)
+        case "retired":
+            fleet.scheduler.submit(commands.RetireVersion("m:1", force=True), fleet.now)
+    crash(fleet, replica)
+    fleet.run(1)
+    assert fleet.latest(standby).standby
+
+
+def test_standbys_follow_a_roll_once_the_new_release_has_served():
+    fleet = deployed(2, 2)
+    old = ready(fleet)
+    change(fleet, version="m:2", replicas=3)
+    assert ready(fleet) == old
+    fleet.run(10 * LOAD_S)
+    assert all(fleet.ended[name].standby for name in old)
+    assert [start.spec.version for start in fleet.running()] == ["m:2"] * 5 and len(ready(fleet)) == 2
+
+
+def test_at_zero_a_new_release_is_never_served_by_an_old_standby():
+    fleet = deployed(1, 1)
+    change(fleet, replicas=0)
+    fleet.run(LOAD_S)
+    change(fleet, version="m:2", replicas=1)
+    assert not serving(fleet)
+    fleet.run(3 * LOAD_S)
+    assert [start.spec.version for start in fleet.running()] == ["m:2"] * 2
+
+
+def test_beside_a_canary_they_run_the_good_release():
+    fleet = deployed(2, 2)
+    change(fleet, version="m:2", canary=1)
+    fleet.run(5 * LOAD_S)
+    change(fleet, replicas=4)
+    assert sorted(fleet.catalog.starts[name].spec.version for name in serving(fleet)) == [*["m:1"] * 3, "m:2"]
+    assert move(fleet, "promote") is None
+    fleet.run(20 * LOAD_S)
+    assert [start.spec.version for start in standbys(fleet)] == ["m:2"] * 2
+
+
+def test_time_as_a_standby_does_not_count_towards_min_ready():
+    fleet = deployed(2, 2, min_ready_s=100, max_surge=1)
+    change(fleet, version="m:2")
+    run_until(fleet, lambda: any(s.activated_at for s in fleet.running("m:2")))
+    fleet.run(95)
+    assert len(fleet.running("m:1")) == 1
+
+
+def test_standbys_that_crash_back_off_and_halt_nothing():
+    fleet = deployed(1, 0)
+    change(fleet, version="m:2")
+    fleet.run(5 * LOAD_S)
+    fleet.breaks = lambda start: start.standby
+    change(fleet, standby=2)
+    fleet.run(300)
+    assert 6 <= sum(start.state is State.FAILED for start in fleet.ended.values()) <= 24
+    assert (chat(fleet).halted, chat(fleet).failures, chat(fleet).reason) == (False, 0, None)
+    fleet.breaks = lambda _: False
+    assert "exit status 1" in chat(fleet).why_fewer_standbys.message
+    fleet.run(90)
+    assert len(ready(fleet)) == 2 and chat(fleet).why_fewer_standbys is None
+
+
+def test_one_under_an_earlier_definition_of_its_runtime_is_replaced():
+    fleet = AttachingFleet(0)
+    fleet.spec = replace(fleet.spec, runtime_digests={"checksum": "first"})
+    fleet.join("m0")
+    fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges("m:1", 0, standby=1), create=True))
+    fleet.run(LOAD_S)
+    before = ready(fleet)
+    fleet.spec = replace(fleet.spec, runtime_digests={"checksum": "second"})
+    fleet.join("m0", "restarted")
+    fleet.run(LOAD_S)
+    assert len(before) == len(ready(fleet)) == 1 and ready(fleet) != before
+
+
+def test_they_have_the_attachments_of_every_replica_and_follow_their_changes():
+    fleet = deployed(1, 1)
+    (standby,) = ready(fleet)
+    fleet.attach("all", "a:1"), fleet.attach("one", "a:1", replicas=1)
+    fleet.run(10)
+    assert fleet.loaded(standby) == {"all": "a:1"}
+    assert (fleet.view("all").state, fleet.view("all").attached) == ("attached", 1)
+    fleet.attach("all", "a:2")
+    fleet.run(30)
+    change(fleet, replicas=2)
+    assert fleet.routed("all") == dict.fromkeys(serving(fleet), "a:2") and standby in serving(fleet)
+
+
+def test_at_zero_none_keeps_the_earlier_version_of_an_attachment():
+    fleet = deployed(1, 1, size=1)
+    fleet.attach("all", "a:1")
+    fleet.run(10)
+    change(fleet, replicas=0)
+    fleet.run(10)
+    fleet.attach("all", "a:2")
+    change(fleet, replicas=1)
+    assert serving(fleet) and "a:1" not in fleet.routed("all").values()
+
+
+def test_they_go_with_their_deployment_and_outlast_a_write_that_does_not_name_them():
+    fleet = deployed(1, 2)
+    fleet.scale("m:1", 1, drain_s=1)
+    assert len(ready(fleet)) == 2
+    fleet.submit(commands.DeleteDeployment("chat"))
+    fleet.run(3)
+    assert not fleet.catalog.starts
+
+
+def test_an_agent_of_the_last_release_keeps_none():
+    fleet = Fleet(2)
+    fleet.publish("m:1")
+    fleet.scale("m:1", 2)
+    fleet.run(5)
+    change(fleet, replicas=0, standby=2)
+    fleet.run(30)
+    assert not fleet.catalog.starts and len(fleet.ended) == 2
+
+
+def test_a_pin_cannot_stand_by():
+    changes = DeploymentChanges("m:1", 1, runtime="pin", standby=1)
+    refusal = AttachingFleet(1).submit(commands.ChangeDeployment("chat", changes, create=True)).refusal
+    assert refusal.code is Code.BAD_REQUEST
