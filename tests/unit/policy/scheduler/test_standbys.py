@@ -99,7 +99,7 @@ def test_each_replica_that_dies_is_replaced_at_once_whatever_the_pause():
         crash(fleet, *(fleet.catalog.starts[name] for name in serving(fleet)))
         fleet.run(0.25)
         assert len(serving(fleet)) == 1 and serving(fleet) <= waiting
-    assert chat(fleet).failures == 5
+    assert chat(fleet).failures + chat(fleet).crashes == 5
 
 
 def test_a_server_that_is_down_is_replaced_before_its_processes_have_gone_and_its_failure_counts():

@@ -114,7 +114,8 @@ class Rollout:
             reloading.give_turns({spec.version for spec in specs if self.failures.is_paused(spec)})
         self.unfinished |= reloading.unfinished
         after = self._conclude(refusal, reloading.hindrance() if census.moving else None)
-        return self.standbys.tend(after, may_launch=self.lack <= 0)
+        is_paused = self._paused and not self._plan.is_partial
+        return self.standbys.tend(after, may_launch=not (self.waits_for_room or self.unfinished or is_paused))
 
     @property
     def lack(self) -> int:
