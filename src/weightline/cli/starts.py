@@ -146,7 +146,9 @@ def _print_slowest(newest_first: Iterable[StartView], json: bool) -> None:
 
 
 def _wait_s(it: StartView, now: float) -> float:
-    return max(0.0, (it.running_at or it.ended_at or now) - (it.wanted_at or it.created_at))
+    return max(
+        0.0, (it.running_at or it.ended_at or now) - (it.wanted_at or it.activated_at or it.created_at)
+    )
 
 
 def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
@@ -167,6 +169,10 @@ def explain(id: str, /, *, cluster: ClusterOption = None, json: JsonOption = Fal
         lines.append(f"  {detail}")
     if it.priority or it.preemptible:
         lines.append(f"  Its priority is {it.priority}" + ", and it is preemptible" * it.preemptible)
+    if it.activated_at:
+        saved_s = max(0.0, min(it.activated_at, it.running_at or it.activated_at) - it.created_at)
+        ago = format_seconds(max(0.0, time.time() - it.activated_at))
+        lines.append(f"  It was a standby until {ago} ago, which saved a wait of {format_seconds(saved_s)}")
     lines += [f"  With {name} = {version}" for name, version in it.with_versions.items()]
     if it.source:
         lines.append(f"  Its {'farthest ' * bool(it.with_versions)}copy came from: {it.source}")
@@ -248,6 +254,8 @@ def _progress_text(progress: ProgressView) -> str:
 
 def _detail(it: StartView) -> str:
     parts = [f"Pod {it.owner.namespace}/{it.owner.name}"] if it.owner else []
+    if it.standby and it.state is not State.RUNNING:
+        parts.append("standby")
     if it.progress:
         parts.append(_progress_text(it.progress))
     if it.endpoint and it.state is State.RUNNING:

@@ -75,7 +75,7 @@ class StartSummary(Data):
     """Its other versions."""
     wanted_at: float | None = None
     standby: bool = False
-    """Nobody waits for it."""
+    """It has been nothing else, so nobody has waited for it."""
 
     @property
     def waits_from(self) -> float:
@@ -182,7 +182,7 @@ class StartIndex:
             if (further := start.spec.with_versions.values())
             else (),
             start.wanted_at or start.activated_at,
-            start.standby,
+            start.standby and not start.role_since,
         )
         if earlier := self._summaries.get(start.name):
             if earlier.state is summary.state and earlier.terms() == summary.terms():

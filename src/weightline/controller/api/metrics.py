@@ -8,7 +8,7 @@ from typing import Any
 
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Counter, Gauge, Histogram, generate_latest
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.fleet import sum_up
@@ -156,7 +156,7 @@ class ClusterGauges:
     deployments: list[DeploymentView]
     custody: Collection[Custody]
 
-    def collect(self) -> Iterator[GaugeMetricFamily]:
+    def collect(self) -> Iterator[Metric]:
         status = self.status
         yield _by_state(
             "machines", "Machines that are ready, silent, dead, cordoned or draining.", status.machines
@@ -164,7 +164,7 @@ class ClusterGauges:
         yield _by_state("starts", "Starts that are queued, placed, running or stopping.", status.starts)
         replicas = GaugeMetricFamily(
             "weightline_deployment_replicas",
-            "Replicas that are wanted, serving, unconfirmed, up_to_date, canary or reloading.",
+            "Replicas that are wanted, serving, unconfirmed, up_to_date, canary, reloading or standing_by.",
             labels=["deployment", "kind"],
         )
         for each in self.deployments:
@@ -175,9 +175,18 @@ class ClusterGauges:
                 ("up_to_date", each.up_to_date),
                 ("canary", each.canary or 0),
                 ("reloading", each.reloading),
+                ("standing_by", each.standing_by),
             ):
                 replicas.add_metric([each.name, kind], count)
         yield replicas
+        for name, meaning, field in (
+            ("activations", "Standbys that have taken the place of a new replica.", "activations"),
+            ("saved_seconds", "The time that those standbys had already spent on starting.", "saved_s"),
+        ):
+            counter = CounterMetricFamily(f"weightline_standby_{name}", meaning, labels=["deployment"])
+            for each in (each for each in self.deployments if each.standby or each.activations):
+                counter.add_metric([each.name], getattr(each, field))
+            yield counter
         releases = GaugeMetricFamily(
             "weightline_deployment_info",
             "A deployment's versions, as labels. The value is always 1.",

@@ -90,6 +90,8 @@ class MachineRow(View, array_like=True):
     reloading: int = 0
     fetches: int = 0
     """They take room on its disk already."""
+    standbys: int = 0
+    """They are in none of the other counts, unless they are in doubt."""
 
 
 class VersionRow(View):
@@ -274,7 +276,8 @@ class _Survey:
         if (record := self._state.machines.get(name)) is None:
             return None
         view = self._api.render.machine(record)
-        starts = self.starts_on(name)
+        own = self.starts_on(name)
+        starts = [start for start in own if not _stands_by(self._state.replica_of(start))]
         states = [start.state for start in starts]
         replicas = [self._state.replica_of(start) for start in starts if start.state is State.RUNNING]
         running, reloading = sum(map(_runs, replicas)), sum(map(_reloads, replicas))
@@ -314,7 +317,8 @@ class _Survey:
             work=work,
             custody=view.custody,
             drain_by=view.drain_by,
-            has_others=view.starts > len(starts),
+            has_others=view.starts > len(own),
+            standbys=len(own) - len(starts),
             reloading=reloading,
             fetches=sum(job.phase is Phase.FETCHING for job in jobs),
         )
@@ -323,7 +327,7 @@ class _Survey:
         return list(filter(self._viewer.has, self._state.starts_on.get(machine, {}).values()))
 
     def count(self, start: Start) -> None:
-        if start.member:
+        if start.member or _stands_by(start):
             return
         bindings = self._state.bindings_on.get(start.name, {}).values()
         has = {*map(version_of, start.spec.versions), *(each.version for each in bindings if each.is_loaded)}
@@ -397,7 +401,9 @@ class _Survey:
         waiting = [start.name for activity in self.activity.values() for start in activity.waiting]
         ids = dict.fromkeys(sorted([*recent, *waiting, *self._elsewhere]))
         summaries = ((id, index.summary(id)) for id in ids if id in index)
-        starts = await pacer.collect(None if each[1].deployment in settled else each for each in summaries)
+        starts = await pacer.collect(
+            None if s.standby or s.deployment in settled else (id, s) for id, s in summaries
+        )
         starts = await pacer.collect(without_failures_made_good(starts, self._state.deployments))
         bursts = Bursts()
         await pacer.collect(starmap(bursts.add, ((id, start, id in self._in_doubt) for id, start in starts)))
@@ -500,6 +506,10 @@ class _Survey:
 def _runs(replica: Start) -> bool:
     """One that is to give way to another has nothing wrong with it."""
     return replica.state is State.RUNNING and (replica.reason is None or replica.reason.cause == PREEMPTED)
+
+
+def _stands_by(replica: Start) -> bool:
+    return replica.stands_aside and not (replica.state is State.RUNNING and replica.trouble)
 
 
 def _reloads(replica: Start) -> bool:

@@ -125,7 +125,7 @@ async def _waits(api: Api, viewer: Viewer, window_s: int) -> Waits:
     async for batch in _scan(api, viewer, tuple(State), now - window_s):
         for _, start in batch:
             # As in the metrics, a start with no source was adopted.
-            if start.ready and start.source and start.wait_s is not None:
+            if start.ready and start.source and start.wait_s is not None and not start.standby:
                 columns[column_of(start.created_at)].append(start.wait_s)
                 by_source[start.source].append(start.wait_s)
     parts = await api.pacer.collect(map(_quantiles, [*columns, *by_source.values()]))
@@ -202,6 +202,7 @@ async def _slowest(api: Api, viewer: Viewer, query: SearchQuery) -> list[str]:
         slowest += (
             (now - start.waits_from if start.wait_s is None else start.wait_s, id)
             for id, start in _matching(api, batch, query.search)
+            if not start.standby
         )
         slowest = heapq.nlargest(PAGE_ROWS, slowest)
     return [id for _, id in slowest]

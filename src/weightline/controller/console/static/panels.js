@@ -39,7 +39,7 @@ export function totals({ machines, further_members = 0 }, rates, waits) {
   const parts = (label, figure, note, chart) => [dim(label), el(".figure", figure), el("span.note.dim", note), chart];
   const tile = (...given) => el(".card", ...parts(...given));
   const unready = ["silent", "dead", "set aside", "cordoned", "draining"].map((state) => inState(state) && `${count(inState(state))} ${state}`);
-  const [running, doubted, waiting, reloading] = ["running", "in_doubt", "waiting", "reloading"].map((key) => all(key, machines));
+  const [running, doubted, waiting, reloading, standbys] = ["running", "in_doubt", "waiting", "reloading", "standbys"].map((key) => all(key, machines));
   const busy = all("gpus") - all("free_gpus");
   const unavailable = all("free_gpus") - all("free_gpus", machines.filter(offersGpus));
   const peak = Math.max(1, ...rates);
@@ -57,7 +57,7 @@ export function totals({ machines, further_members = 0 }, rates, waits) {
         [inState("set aside"), "aside"], [inState("silent", "dead"), "trouble"])),
     tile("Servers running", count(running),
       phrases(further_members && `in ${plural(running - further_members, "replica")}`, waiting && `${count(waiting)} on the way`,
-        reloading && `${count(reloading)} reloading`, doubted && `${count(doubted)} not answering`),
+        reloading && `${count(reloading)} reloading`, standbys && plural(standbys, "standby"), doubted && `${count(doubted)} not answering`),
       bar(running + waiting + reloading + doubted, [running, "running"], [waiting, "fetching"], [reloading, "starting"], [doubted, "trouble"])),
     tile("GPUs in use", percent(busy, all("gpus")), phrases(`${count(busy)} of ${count(all("gpus"))}`, unavailable && `${count(unavailable)} more unavailable`),
       bar(all("gpus"), [busy, "running"], [unavailable, "held"])),
@@ -118,12 +118,14 @@ export function deployments(items) {
     const coming = counts.queued + counts.placed;
     const notes = phrases(halted && "halted", more.machines > 1 && `${more.machines} machines each`, canary && `canary of ${count(canary)}`, min_ready_s > 0 && `ready after ${min_ready_s} s`, old && !canary && `${count(old)} outdated`,
       doubted && `${count(doubted)} not answering`, more.unconfirmed && `${count(more.unconfirmed)} unconfirmed`, more.attachments && plural(more.attachments, "attachment"),
+      more.standby && `${count(more.standing_by)} of ${count(more.standby)} standing by`, more.activations && `${plural(more.activations, "activation")} saved ${seconds(more.saved_s)}`,
       more.reload && "reloads in place", reloading && `${count(reloading)} reloading`, coming && `${count(coming)} on the way`, priority && `priority ${priority}`, preemptible && "preemptible");
     return versionLink(version, "item",
       row(name(title), el("span", failed > 0 && el("span.failure", `${plural(failed, "attachment")} failed · `), `${count(up_to_date)} / ${count(replicas)}`)),
       bar(Math.max(replicas, counts.running + coming), [up_to_date, failed ? "trouble" : "running"], [old, "copy"], [coming + reloading, "fetching"], [doubted, "trouble"]),
       el(".row.dim", name(version)),
       notes ? dim(notes) : null,
+      more.standby_reason && dim(`no more standbys: ${more.standby_reason.message}`),
       ...Object.entries(outgoing).map(([other, left]) => el(".row.dim", name(`replacing ${other}`), dim(`${count(left)} left`))),
       old > 0 && serving_version && serving_version !== version && !isNamed(serving_version) && el(".row.dim", name(`serving ${serving_version}`)),
       previous_version && previous_version !== serving_version && !isNamed(previous_version) && el(".row.dim", name(`previous ${previous_version}`)),
@@ -178,7 +180,7 @@ export function summary(machine) {
     el("span.warning", `${base ? "rebuilding" : phase} ${part == null ? "" : `part ${part} of `}${version}: ${percent(done_bytes, total_bytes)}`, (base || sources.length > 0) && ` from ${base || sources.join(", ")}`);
   return [
     row(name(machine.name), dim(`rack ${machine.rack} · ${machine.state}`)),
-    dim(phrases(plural(machine.running + machine.reloading + machine.in_doubt, "server"), machine.reloading && `${count(machine.reloading)} reloading`, machine.has_others && "used by others",
+    dim(phrases(plural(machine.running + machine.reloading + machine.in_doubt, "server"), machine.reloading && `${count(machine.reloading)} reloading`, machine.standbys && plural(machine.standbys, "standby"), machine.has_others && "used by others",
       offersGpus(machine) ? `${machine.free_gpus} of ${plural(machine.gpus, "GPU")} free` : `${plural(machine.gpus, "GPU")}, none available`)),
     ...(machine.in_doubt ? [el("span.failure", `${plural(machine.in_doubt, "server")} not answering`)] : []),
     dim(`${plural(machine.copies, "copy", "copies")} · ${bytes(machine.used_bytes)} of ${bytes(machine.disk_bytes)}`),
