@@ -29,7 +29,7 @@ LOOK_AGAIN_S = 2.0
 """How often a deployment that lacks standbys looks for idle GPUs."""
 STARTS_PER_PASS = 100
 _FURTHEST_FIRST = (State.RUNNING, State.PLACED, State.QUEUED)
-_SHARED_OUT = Reason(Code.NO_CAPACITY, "its share of the idle GPUs has room for no more", "share")
+_SHARED_OUT = Reason(Code.NO_CAPACITY, "its share of the idle GPUs has room for no more")
 
 
 class Standbys:
@@ -159,7 +159,8 @@ class Standbys:
 
     def _may_serve(self, start: Start) -> bool:
         is_sound = self._is_heard(start) and not (self._is_spent(start) or start.reload)
-        return is_sound and may_activate(self._context, start)
+        # One that still drains has not given up its GPUs.
+        return is_sound and (start.stands_down or may_activate(self._context, start))
 
     def _is_unfit(self, start: Start) -> bool:
         return start.spec != self._release or self._bar_to(start.spec) or self._is_spent(start)
@@ -167,7 +168,8 @@ class Standbys:
     def _is_spent(self, start: Start) -> bool:
         """Whether it could not be activated where it is, or would not be what is started today."""
         context, is_stuck = self._context, start.reason is not None and start.reason.cause == UNKILLABLE
-        return bool(is_stuck or start.yields_to or start.name in context.health.outdated) or not all(
+        gives_way = start.yields_to or self._cache.state.winners_over(start)
+        return bool(is_stuck or gives_way or start.name in context.health.outdated) or not all(
             each
             and each.duty is Duty.ACTIVE
             and each.spec.level >= STANDBYS_LEVEL
@@ -208,5 +210,5 @@ def _active(start: Start, role: Role, now: float) -> Start:
     return roles.in_role(start, role)
 
 
-def _kind(reason: Reason) -> tuple[Code, str | None]:
-    return reason.code, reason.cause
+def _kind(reason: Reason) -> tuple[Code, str | None, bool]:
+    return reason.code, reason.cause, reason == _SHARED_OUT
