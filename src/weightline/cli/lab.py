@@ -170,7 +170,7 @@ def fault(action: Action, /, *nodes: str, folder: Folder, json: JsonOption = Fal
 
 
 def demo(*, json: JsonOption = False) -> None:
-    """Show a cold burst, a warm one and one in several sites, all on this machine, then clean up."""
+    """Show a cold burst, a warm one, standbys and several sites, all on this machine, then clean up."""
     from weightline.lab.demo import run_demo
 
     if json:

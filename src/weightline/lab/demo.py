@@ -1,4 +1,4 @@
-"""A cold burst, a warm one, and one in several sites, on clusters that are gone afterwards."""
+"""A cold burst, a warm one, standbys, and a burst in several sites, on clusters that are gone afterwards."""
 
 import time
 from collections.abc import Callable
@@ -30,6 +30,7 @@ MODEL = Model(
 SITES = ("paris", "ohio", "tokyo")
 SITE_MACHINES = 3
 ROUND_TRIP_S = 0.1
+STANDBYS = 4
 _PATIENCE_S = 180.0
 _REDRAW_S = 0.2
 
@@ -44,6 +45,7 @@ class Outcome(Struct):
     floor_s: float
     cold: DemoBurst
     warm: DemoBurst
+    from_standbys: DemoBurst
     everywhere: DemoBurst
     cut_off: DemoBurst
 
@@ -75,9 +77,31 @@ def run_demo(say: Callable[[str], None], show_progress: bool) -> Outcome:
             say(f"\nWarm burst: the servers were stopped, and {MACHINES} more are asked for.")
             warm = _burst(client, meters, show_progress)
             say(f"All ran after {warm.seconds:.2f} s. The origin sent {format_bytes(warm.origin_bytes)}.")
+            from_standbys = _show_standbys(client, meters, say)
     everywhere, cut_off = _show_sites(say)
     say("\nCleaned up. For a cluster that stays, run: weightline up --dir DIR")
-    return Outcome(floor_s, cold, warm, everywhere, cut_off)
+    return Outcome(floor_s, cold, warm, from_standbys, everywhere, cut_off)
+
+
+def _show_standbys(client: Client, meters: Meters, say: Callable[[str], None]) -> DemoBurst:
+    with client.tracker() as tracker:
+        tracker.wait(client.stop(version=MODEL.version), until=(), timeout_s=_PATIENCE_S)
+    say(f"\nStandbys: a deployment with no replicas keeps {STANDBYS} servers ready on the idle GPUs.")
+    client.scale("demo", MODEL.version, 0, standby=STANDBYS)
+    deadline = time.monotonic() + _PATIENCE_S
+    while client.get_deployment("demo").standing_by < STANDBYS:
+        if time.monotonic() > deadline:
+            raise WeightlineError(Code.STALLED, "the standbys did not become ready")
+        time.sleep(_REDRAW_S)
+    meters.begin()
+    began = time.monotonic()
+    client.update_deployment("demo", replicas=STANDBYS)
+    outcome = _outcome(client.endpoints("demo"), time.monotonic() - began, meters)
+    say(
+        f"Its count was raised, and {outcome.replicas} were among its endpoints after "
+        f"{outcome.seconds:.3f} s. No engine had to start."
+    )
+    return outcome
 
 
 def _show_sites(say: Callable[[str], None]) -> tuple[DemoBurst, DemoBurst]:

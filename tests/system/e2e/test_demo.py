@@ -26,3 +26,4 @@ def test_the_demo_runs_from_a_wheel_outside_the_checkout(tmp_path):
     assert outcome["cold"]["replicas"] == outcome["warm"]["replicas"] == 12
     assert outcome["cold"]["origin_bytes"] >= 50_000_000
     assert outcome["warm"]["origin_bytes"] == 0
+    assert outcome["from_standbys"]["replicas"] == 4
