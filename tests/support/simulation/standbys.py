@@ -117,6 +117,17 @@ def _of_rolls(reloads: bool, seed: int) -> Counter[str]:
             self.upgrade_agents()
             super().join(name, process_id)
 
+        def _obey(self, name: str) -> None:
+            """A standby waits for its copy to be fetched in the background."""
+            copies = self._copies.setdefault(name, {})
+            wanted = (v for machine, v in sorted(self.fetches()) if machine == name and v not in copies)
+            for version in wanted:
+                sizes = (self.catalog.versions[each].manifest.bytes for each in (version, *copies))
+                if sum(sizes) <= self.spec.disk_bytes:
+                    copies[version] = None
+                    self._list_copies(name)
+            super()._obey(name)
+
         def commit(self) -> list[Change]:
             served = {start.name for start in self.replicas if self.serves(start)}
             changes = super().commit()
@@ -125,8 +136,8 @@ def _of_rolls(reloads: bool, seed: int) -> Counter[str]:
             for start in self.catalog.standbys_of["chat"].values():
                 self._ready_s.pop(start.name, None)
                 if start.name in served:
-                    serving = sum(map(self.serves, self.replicas))
-                    assert serving >= self.catalog.deployments["chat"].replicas, "availability"
+                    serving, asked = sum(map(self.serves, self.replicas)), self.catalog.deployments["chat"]
+                    assert serving >= asked.replicas - asked.limits.max_unavailable, "availability"
             return changes
 
         def _check_starts(self, deployment: Deployment, created: list[Start]) -> None:
@@ -160,8 +171,8 @@ def _of_rolls(reloads: bool, seed: int) -> Counter[str]:
 def _of_restores(seed: int) -> Counter[str]:
     """Whatever served before a restore serves after it, and no standby begins to."""
     rng, fleet, counts = Random(seed), Restores(seed=seed), Counter[str]()
-    machines, backups = rng.choice([1, 1, 2]), [fleet.back_up()]
-    fleet.change(version="a:1", replicas=1, standby=2, drain_s=3, machines=machines)
+    backups, settings = [fleet.back_up()], {"standby": 2, "drain_s": 3, "machines": rng.choice([1, 1, 2])}
+    fleet.change(version="a:1", replicas=3, **settings)
 
     def serving() -> set[str]:
         return {s.name for s in fleet.catalog.starts.values() if s.is_serving and not s.member}
@@ -172,6 +183,7 @@ def _of_restores(seed: int) -> Counter[str]:
             more = {"version": rng.choice(["a:1", "a:2"])} if rng.random() < 0.2 else {}
             fleet.change(replicas=rng.randint(0, 3), **more)
         before, servers, backup = serving(), fleet.servers(), rng.choice(backups[-2:] + backups[:1])
+        asked = fleet.chat
         for name in rng.sample(sorted(fleet.agents), rng.randint(0, 3)):
             fleet.restart(name)
         fleet.restore(backup)
@@ -181,7 +193,7 @@ def _of_restores(seed: int) -> Counter[str]:
             assert not is_known or serving() <= before, "a standby serves after a restore"
         assert serving() == before and fleet.servers() == servers, "a restore has changed what runs"
         counts["restored activations"] += any(getattr(s, "standby", 0) and s.name in before for s in backup)
-        fleet.change(version=fleet.chat.spec.version, replicas=fleet.chat.replicas)
+        fleet.change(version=asked.spec.version, replicas=asked.replicas, **settings)
     return counts
 
 

@@ -46,5 +46,5 @@ def test_a_standby_serves_as_the_same_process_and_stands_by_again(up, tmp_path):
         (replacement,) = client.endpoints("chat")
         assert replacement.id in {start.id for start in waiting} and replacement.activated_at
 
-        client.wait(client.delete_deployment("chat"), 60, until=())
+        weightline_json("scale", "chat", "--delete", "--wait", *where)
         assert not list(client.starts(state="live"))

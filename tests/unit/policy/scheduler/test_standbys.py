@@ -1,5 +1,7 @@
 """Standbys serve in one commit when they are needed, and count for nothing until then."""
 
+from itertools import product
+
 import pytest
 from msgspec.structs import replace
 
@@ -16,6 +18,8 @@ from weightline.records.starts import Start, State
 
 def deployed(replicas: int, standby: int, size: int = 8, **more: object) -> AttachingFleet:
     fleet = AttachingFleet(size)
+    for machine, version in product(fleet.catalog.machines, ("m:1", "m:2")):
+        fleet.hold(machine, version)
     fleet.loads = lambda start: fleet.age_s(start) < LOAD_S
     changes = DeploymentChanges("m:1", replicas, standby=standby, **more)
     assert fleet.submit(commands.ChangeDeployment("chat", changes, create=True)).refusal is None
@@ -202,11 +206,13 @@ def test_one_under_an_earlier_definition_of_its_runtime_is_replaced():
     fleet = AttachingFleet(0)
     fleet.spec = replace(fleet.spec, runtime_digests={"checksum": "first"})
     fleet.join("m0")
+    fleet.hold("m0", "m:1")
     fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges("m:1", 0, standby=1), create=True))
     fleet.run(LOAD_S)
     before = ready(fleet)
     fleet.spec = replace(fleet.spec, runtime_digests={"checksum": "second"})
     fleet.join("m0", "restarted")
+    fleet.hold("m0", "m:1")
     fleet.run(LOAD_S)
     assert len(before) == len(ready(fleet)) == 1 and ready(fleet) != before
 

@@ -99,7 +99,8 @@ class Standbys:
             kept += 1
             if start.stands_down and start.stop_at is None:
                 self._drain(start)
-        lack = self._allowed - kept
+        if (lack := self._allowed - kept) <= 0 and all(map(self._is_ready, self._live)):
+            self._back_off.reason = None
         why = self._launch(lack) if lack > 0 and may_launch else None
         why = why or (_SHARED_OUT if self._allowed < deployment.standby else None)
         before, saved_s, self._saved_s = deployment.why_fewer_standbys, self._saved_s, []
@@ -198,7 +199,7 @@ class Standbys:
         for avoid in [suspects, []] if suspects else [[]]:
             admitted, refusal = self._context.starts.admit(spec, count, name, avoid, standby=True)
             count -= len(admitted)
-        return refusal
+        return refusal and (self._back_off.reason or refusal)
 
 
 def _progress(start: Start) -> int:
