@@ -5,15 +5,14 @@ from tests.support.simulation.running import run
 SEEDS = 36
 BREAKAGES = {
     "is offered": (0, "Start.why_aside = None"),
-    "stands by with no drain": (9, "Standbys._drain = hasty"),
-    "an old standby stays": (9, "Standbys._is_unfit = Standbys._is_spent"),
-    "a restore has changed what runs": (7, "roles.follow = lambda *_: None"),
+    "stands by with no drain": (0, "Standbys._drain = hasty"),
+    "an old standby stays": (8, "Standbys._is_unfit = Standbys._is_spent"),
+    "a standby serves after a restore": (6, "Start.role = Role()"),
 }
 IMPORTS = """
 from msgspec.structs import replace
-from weightline.policy.scheduler import roles
 from weightline.policy.scheduler.deployments.standbys import Standbys
-from weightline.records.starts import Start
+from weightline.records.starts import Role, Start
 hasty = lambda self, start: self._rewrite(start, lambda s: replace(s, standby=True, stands_down=False))
 """
 
@@ -28,4 +27,4 @@ def test_standbys_keep_their_promises_beside_the_other_features() -> None:
 @pytest.mark.parametrize("breach", BREAKAGES)
 def test_the_judges_notice(breach: str) -> None:
     first, breakage = BREAKAGES[breach]
-    assert breach in run("--standbys", "--first", first, "--seeds", 2, before=IMPORTS + breakage)[1]
+    assert breach in run("--standbys", "--first", first, "--seeds", 4, before=IMPORTS + breakage)[1]

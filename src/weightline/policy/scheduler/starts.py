@@ -114,9 +114,9 @@ class Starts:
         standby: bool = False,
     ) -> list[Assignment] | Reason:
         """Where each rank of one replica would go. It books nothing."""
-        suspects = self.faulty.suspects(spec)
         if standby:
-            return self._planner.place_standby(spec, self._cache.now, [*avoid, *suspects], deployment)
+            return self._planner.place_standby(spec, self._cache.now, avoid, deployment)
+        suspects = self.faulty.suspects(spec)
         return self._planner.place_replica(
             spec, self._cache.now, avoid, deployment, suspects, survivors, preempts
         )

@@ -264,3 +264,17 @@ def test_a_pin_cannot_stand_by():
     changes = DeploymentChanges("m:1", 1, runtime="pin", standby=1)
     refusal = AttachingFleet(1).submit(commands.ChangeDeployment("chat", changes, create=True)).refusal
     assert refusal.code is Code.BAD_REQUEST
+
+
+def test_the_disk_room_that_a_roll_frees_is_found_beside_a_standby_of_the_old_release():
+    fleet = Fleet(0, gpus=2, disk_bytes=1_500_000)
+    fleet.upgrade_agents()
+    fleet.join("m0")
+    fleet.publish("m:1", "m:2")
+    fleet.scale("m:1", 1, max_unavailable=1, drain_s=0)
+    change(fleet, standby=1)
+    run_until(fleet, lambda: ready(fleet))
+    fleet.run(5)
+    change(fleet, version="m:2")
+    run_until(fleet, lambda: any(start.spec.version == "m:2" for start in fleet.catalog.starts.values()), 30)
+    assert not chat(fleet).activations

@@ -198,7 +198,7 @@ class CopyIndex:
         for version in map(self.version, start.spec.versions):
             if (count := host.live.pop(version, 0) + change) > 0:
                 host.live[version] = count
-            if count <= 0 or count == change:
+            if count <= 0 or count == change or host.standbys:
                 self.fleet.room_changed(host)
             unread = self.memory_bytes(host) and not version.verified & host.bit
             if version in host.held and (unread or version not in host.warm):

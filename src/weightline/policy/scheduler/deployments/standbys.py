@@ -192,7 +192,11 @@ class Standbys:
     def _launch(self, count: int) -> Reason | None:
         """Returns why it has started fewer."""
         spec, name, refusal = self._release, self._deployment.name, None
-        suspects = [*self._failed_on, *self._deployment.failed_on]
+        suspects = [
+            *self._failed_on,
+            *self._deployment.failed_on,
+            *self._context.starts.faulty.suspects(spec),
+        ]
         if self._cache.working_s < self._back_off.until_s:
             return self._back_off.reason
         count = 0 if self._deployment.stale else min(count, STARTS_PER_PASS)
