@@ -278,3 +278,11 @@ def test_the_disk_room_that_a_roll_frees_is_found_beside_a_standby_of_the_old_re
     change(fleet, version="m:2")
     run_until(fleet, lambda: any(start.spec.version == "m:2" for start in fleet.catalog.starts.values()), 30)
     assert not chat(fleet).activations
+
+
+def test_a_restart_replaces_the_standbys_too():
+    fleet = deployed(2, 2)
+    before = serving(fleet) | ready(fleet)
+    fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), restart=True))
+    fleet.run(10 * LOAD_S)
+    assert len(serving(fleet)) == len(ready(fleet)) == 2 and before == fleet.ended.keys()

@@ -103,7 +103,7 @@ def restart(cache: SchedulerCache, deployment: Deployment) -> None:
     if deployment.restored or deployment.unknown_since:
         raise release_unknown(deployment)
     refuse_if_retired(cache, deployment.target)
-    for start in list(cache.state.starts_of_deployment[deployment.name].values()):
+    for start in cache.state.with_standbys(deployment.name):
         if start.state is not State.STOPPING:
             cache.write(replace(start, to_replace=True))
 
