@@ -306,7 +306,10 @@ class Rollout:
             return
         most = min(count, census.headroom(stands_in=True))
         census.old += self.standbys.activate(self._plan.good, most, only_ready=self._stand_in is None)
-        if (count := goal - len(census.staying_old)) > 0 and (good := self._stand_in):
+        if (count := goal - len(census.staying_old)) <= 0:
+            self._lacking_stand_ins = 0
+            return
+        if good := self._stand_in:
             # The planner spreads each release apart, and the old replicas may be of several.
             bookings = self._cache.state.bookings
             groups = by_machine(each for start in census.staying_old for each in bookings(start)).items()
