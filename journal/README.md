@@ -140,6 +140,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | Entry | Subject | Superseded |
 |---|---|---|
 | [api-events](api-events.md) | Events that resume on any controller | |
+| [bridge](bridge.md) | Serving stock routers, waking from zero, and what Traefik and HAProxy did with it | |
 | [teams](teams.md) | Owners, named tokens, and who changed what | |
 | [api-lists](api-lists.md) | Lists that cost only their output | |
 | [api-overload](api-overload.md) | Floods of calls | |

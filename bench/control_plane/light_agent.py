@@ -120,7 +120,14 @@ class LightAgent:
             rate = LINK_BYTES_PER_S / max(len(self._fetching), 1)
             work = tuple(self._work(version, int(done), rate) for version, done in self._fetching.items())
             holdings = tuple(
-                Holding(start.name, start.attempt, start.spec, start.gpus, self._phase(start))
+                Holding(
+                    start.name,
+                    start.attempt,
+                    start.spec,
+                    start.gpus,
+                    self._phase(start),
+                    self._endpoint(start),
+                )
                 for start in orders.starts
             )
             position = self._incarnation, next(self._sequence), orders.generation, orders.revision
@@ -150,6 +157,11 @@ class LightAgent:
         )
         detail = FetchDetail(tuple(dict.fromkeys(source or "origin" for source in sources)), stripes)
         return CopyWork(version, Phase.FETCHING, done_bytes, size, rate, detail=detail)
+
+    def _endpoint(self, start: Start) -> str | None:
+        """Nothing listens there."""
+        index, has_one = int(self._name[1:]), start.deployment and start.gpus
+        return f"127.1.{index // 256}.{index % 256}:{10_000 + start.gpus[0]}" if has_one else None
 
     def _phase(self, start: Start) -> Phase:
         if start.state is State.QUEUED:

@@ -41,6 +41,18 @@ def web_programs() -> Path:
     return unpacked("web", "nginx libnss3-tools") / "usr"
 
 
+def traefik_program() -> Path:
+    return install_once("traefik >=3.7,<4", "traefik")
+
+
+def haproxy_folder() -> Path:
+    return unpacked("haproxy", "haproxy liblua5.3-0 libopentracing-c-wrapper0 libopentracing1") / "usr"
+
+
+def llama_program() -> Path:
+    return install_once("llama.cpp * cpu*", "llama-server")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--etcd", metavar="RELEASE", help="fail unless the tests get this release")
@@ -58,6 +70,9 @@ def main() -> None:
         "ORAS": oras_program,
         "Prometheus": prometheus_programs,
         "nginx and certutil": web_programs,
+        "Traefik": traefik_program,
+        "HAProxy": haproxy_folder,
+        "llama.cpp": llama_program,
         MODEL: model_snapshot,
     } | ({"the kubelet": node_tools, "CoreDNS": coredns_program} if os.geteuid() == 0 else {})
     downloads |= {f"Weightline {release}": partial(built_once, release) for release in RELEASES}

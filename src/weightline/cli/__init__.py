@@ -29,6 +29,7 @@ COMMANDS = {
         "deployments": "scale promote rollback deployments releases",
         "fleet_file": "apply export",
         "attachments": "attach detach attachments endpoints",
+        "bridge": "bridge",
     },
     "Machines": {"machines": "status machines cordon uncordon drain declare-dead forget", "leave": "leave"},
     "Real clusters": {

@@ -1,0 +1,1 @@
+"""A client of the API that serves stock routers, Prometheus and scaling rules."""

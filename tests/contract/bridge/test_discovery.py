@@ -1,0 +1,68 @@
+"""The forms in which the bridge gives its list."""
+
+import asyncio
+import json
+from pathlib import Path
+
+from dns import asyncquery, message, rcode
+
+from tests.support.bridge.scripted import directory_of, until
+from tests.support.publish.stores import free_port
+from weightline.bridge import discovery
+from weightline.bridge.directory import Directory, Replica
+from weightline.bridge.name_server import NameServer
+
+
+async def test_srv_records_lead_to_the_replicas_and_not_knowing_is_no_empty_list():
+    directory, port = Directory(), free_port()
+
+    async def ask(name: str, kind: str = "SRV") -> message.Message:
+        query = message.make_query(name, kind)
+        return (await asyncquery.udp_with_fallback(query, "127.0.0.1", 60, port))[0]
+
+    async def found(name: str) -> set[str]:
+        records = (await ask(name)).answer[0]
+        hosts = [await ask(str(r.target), "AAAA" if r.port == 6 else "A") for r in records]
+        return {f"{host.answer[0][0]} {record.port}" for host, record in zip(hosts, records, strict=True)}
+
+    async with NameServer(directory).listening("127.0.0.1", port):
+        assert (await ask("_chat._tcp.weightline")).rcode() == rcode.SERVFAIL
+        many = [f"127.0.0.1:{1000 + n}" for n in range(100)]
+        listed = {"chat": many, "Chat": ["127.0.0.2:1"], "Team/v3.1": ["localhost:4", "[::1]:6"], "none": []}
+        directory_of(listed, directory)
+        assert await found("_chat._tcp.weightline") == {each.replace(":", " ") for each in many}
+        assert await found("_v3.1._tcp.team.weightline") == {"127.0.0.1 4", "::1 6"}
+        for name in ("_none._tcp.weightline", "_unknown._tcp.weightline"):
+            assert (await ask(name)).rcode() == rcode.NXDOMAIN
+        assert (await ask("example.com", "A")).rcode() == rcode.REFUSED
+
+
+async def test_files_follow_the_list_and_name_no_replica_of_a_deleted_deployment(tmp_path: Path):
+    def read(name: str) -> list | None:
+        path = tmp_path / f"{name}.yaml"
+        return json.loads(path.read_bytes())["endpoints"] if path.exists() else None
+
+    (tmp_path / "envoy.yaml").write_text("the user's own")
+    directory = directory_of({"team/v1.5": ["localhost:1"], "chat": ["127.0.0.1:2"], "old": ["127.0.0.1:3"]})
+    writer = asyncio.create_task(discovery.write_files(directory, tmp_path))
+    await until(lambda: read("team/v1.5"))
+    labels = {"deployment": "team/v1.5", "version": "m:1", "machine": "m0"}
+    assert read("team/v1.5") == [
+        {"name": "idlocalhost:1", "address": "127.0.0.1", "port": "1", "labels": labels}
+    ]
+    directory_of({"team/v1.5": ["localhost:1"], "old": ["127.0.0.1:3"]}, directory)
+    await until(lambda: read("chat") == [])
+    writer.cancel()
+
+    writer = asyncio.create_task(discovery.write_files(directory_of({}), tmp_path))
+    await until(lambda: read("old") == read("team/v1.5") == [])
+    writer.cancel()
+    assert (tmp_path / "envoy.yaml").read_text() == "the user's own"
+
+
+def test_prometheus_is_given_the_port_of_metrics_and_never_the_bridge():
+    directory = directory_of({"asleep": []})
+    directory.stand_ins["asleep"] = Replica("bridge", "", "", "127.0.0.1:9")
+    directory.take_replicas({"chat": [Replica("a", "m:1", "m0", "[::1]:1", 2)]})
+    labels = {"deployment": "chat", "version": "m:1", "machine": "m0"}
+    assert discovery.prometheus(directory) == [{"targets": ["[::1]:2"], "labels": labels}]

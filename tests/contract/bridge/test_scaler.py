@@ -1,0 +1,73 @@
+"""The count follows what Prometheus says, and stays if that is no number."""
+
+import asyncio
+from collections.abc import Callable
+
+import pytest
+from aiohttp import test_utils, web
+
+from tests.support.bridge.scripted import ScriptedClient, deployment, until
+from weightline.bridge.directory import Directory
+from weightline.bridge.rules import Rule, Scaling
+from weightline.bridge.scaler import Scaler
+
+
+def vector(*series: tuple[str | None, str], **more: object) -> dict:
+    result = [{"metric": {"deployment": name} if name else {}, "value": [1, value]} for name, value in series]
+    return {"status": "success", "data": {"resultType": "vector", "result": result}} | more
+
+
+async def run(
+    client: ScriptedClient,
+    reply: object,
+    bridges: int = 1,
+    is_in_use: Callable[[str], bool] = lambda _: False,
+) -> None:
+    """Lets each bridge evaluate for several calm periods."""
+
+    async def answer(_: web.BaseRequest) -> web.Response:
+        return web.json_response(reply)
+
+    async with test_utils.RawTestServer(answer) as server:
+        rules = dict.fromkeys(client.held, Rule(max=9, min=0, query="q", target=0.1, calm_s=0.02))
+        scaling = Scaling(str(server.make_url("/")), 0.01, deployments=rules)
+        scalers = [Scaler(client, Directory(), scaling, is_in_use) for _ in range(bridges)]
+        tasks = [asyncio.create_task(scaler.run()) for scaler in scalers]
+        await until(lambda: client.reads > 10 * bridges or any(task.done() for task in tasks))
+        assert all(task.cancel() for task in tasks)
+        await asyncio.wait(tasks)
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [
+        vector(),
+        vector((None, "NaN")),
+        vector((None, "+Inf")),
+        vector((None, "-1")),
+        vector((None, "0"), (None, "NaN")),
+        vector(("another", "0")),
+        vector((None, "0"), warnings=["a store did not answer"]),
+        {"status": "error", "error": "parse error"},
+        {"status": "success", "data": {"resultType": "matrix", "result": [{"metric": {}, "values": []}]}},
+        "a proxy's page",
+        None,
+    ],
+)
+async def test_the_count_stays_without_a_number(reply: object):
+    await run(client := ScriptedClient(deployment(3)), reply)
+    assert client.writes == []
+
+
+async def test_several_bridges_make_each_change_once():
+    client = ScriptedClient(*(deployment(5, name) for name in "abcd"))
+    await run(
+        client, vector(("a", "0.1"), ("a", "0.2"), ("b", "1e308"), ("c", "0"), ("d", "1e-20")), bridges=3
+    )
+    assert sorted(client.writes) == [("a", 3), ("b", 9), ("c", 0), ("d", 1)]
+
+
+async def test_a_request_that_passes_through_the_bridge_keeps_one_replica():
+    scalar = {"status": "success", "data": {"resultType": "scalar", "result": [1, "0"]}}
+    await run(client := ScriptedClient(deployment(3)), scalar, is_in_use=lambda _: True)
+    assert client.writes == [("chat", 1)]
