@@ -15,6 +15,8 @@ SECRETS = (
     ".cache/uv/git-v0/db/config",
     ".cargo/credentials.toml",
     ".config/gh/hosts.yml",
+    ".docker/config.json",
+    ".docker/contexts/tls/key.pem",
     ".local/share/python_keyring/keyring_pass.cfg",
     ".local/share/uv/credentials/credentials.toml",
     ".netrc",
@@ -41,7 +43,9 @@ async def test_no_token_comes_with_the_fetched_models(home, user, team):
     assert await output_of(home, shell(SEARCH), team=team) == ""
 
 
-@pytest.mark.parametrize("program", ["serve", "bin/serve", ".local/bin/serve", ".cargo/bin/serve"])
+@pytest.mark.parametrize(
+    "program", ["serve", "bin/serve", ".local/bin/serve", ".cargo/bin/serve", ".docker/bin/serve"]
+)
 async def test_none_comes_with_a_program(home, user, program):
     assert await output_of(home, running(write(user / program, SCRIPT))) == ""
 
@@ -94,8 +98,23 @@ async def test_an_output_that_home_could_not_keep_fails_the_start(home, user, pa
     assert f"the dot files of {user}" in reason.message and f"{user / path}" in reason.message
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a script may only be trying that path")
 async def test_an_output_that_a_script_makes_in_home_is_kept_or_refused(home, user):
     text = "#!/bin/sh\necho used >> ~/usage.jsonl; echo $?; echo ready; exec sleep 600"
     output = await output_of(home, running(write(home / "app/serve", text)))
     assert output != "0\n" or (user / "usage.jsonl").exists()
+
+
+@pytest.mark.parametrize("path", [".usage", "out/usage", ".config/app/usage", ".local/state/app/usage"])
+async def test_so_is_one_in_a_new_folder_although_a_test_for_it_finds_nothing(home, user, path):
+    write_there = f"mkdir -p $(dirname ~/{path}) && echo used > ~/{path}"
+    text = f"#!/bin/sh\ntest -e ~/{path} || echo absent; ({write_there}) 2>/dev/null || echo refused"
+    output = await output_of(home, running(write(home / "app/serve", f"{text}; echo ready; exec sleep 600")))
+    assert output == "absent\nrefused\n"
+
+
+@pytest.mark.parametrize(("sign", "part"), [("pyvenv.cfg", "data"), ("conda-meta/x", "data"), ("x", "lib")])
+async def test_a_program_in_a_dot_folder_still_has_its_installation(home, user, sign, part):
+    write(user / ".tool" / sign, "")
+    write(user / ".tool" / part / "needed", "there\n")
+    text = "#!/bin/sh\ncd; cat .t*/*/needed; echo ready; exec sleep 600"
+    assert await output_of(home, running(write(user / ".tool/bin/serve", text))) == "there\n"

@@ -17,6 +17,8 @@ if TYPE_CHECKING:
 _MOST_ENTRIES = 1000
 """Of a folder that is shown entry by entry. Each takes a mount."""
 TEMPORARY = ("/tmp", "/var/tmp")
+_NOWHERE = "/would-be-lost-with-the-server"
+"""A link to it passes for absent, and nothing can be written through it, since the root is read-only."""
 _REPLACED = {
     "/proc",
     SERVER_HOME,
@@ -53,6 +55,7 @@ class AllowList:
         self._home, self._mixed, self._caches = "", set[str](), set[str]()
         if exposure.home.startswith("/"):
             self._guard(self._tree.resolve(exposure.home)[0])
+            self._caches |= {self._resolve_open(environment.get("TMPDIR", ""))[0]} - {""}
         Needs(self, self._tree, environment).gather(exposure)
         self._leave_out_secrets()
 
@@ -158,15 +161,17 @@ class AllowList:
         if any(within(folder, point) for point in self._tree.opaque):
             return
         is_dot_file, is_cache = self._is_dot_file(folder), _lies_in(folder, self._caches)
-        is_mixed = folder in self._mixed
+        is_mixed, absent = folder in self._mixed, folder
         while folder and not (mode := self._tree.resolve(folder)[1]):
-            folder = folder.rpartition("/")[0]
+            absent, folder = absent if folder in self._mixed else folder, folder.rpartition("/")[0]
         if folder in self._mixed or (folder and folder == self._home and (is_dot_file or not is_needed)):
             if is_needed and not (is_cache or is_mixed):
                 raise Unhideable(
                     f"the runtime names {path}, which does not exist yet and would be lost with the server, "
                     f"since the dot files of {self._tree.home} are hidden; make it first"
                 )
+            if not (is_cache or is_mixed or any(within(each, absent) for each in self._caches)):
+                self._links[absent] = _NOWHERE
             return
         if folder and mode and stat.S_ISDIR(mode) and self._add(folder, True, links):
             self.permit(folder, is_output=is_needed)

@@ -11,6 +11,7 @@ from weightline.agent.launcher.system_paths import (
     CONTAINER_CLIENTS,
     DAEMON_CLIENTS,
     FETCHED,
+    INSTALLED,
     LINKS,
     LOGIN_SCRIPTS,
     READ_ONLY,
@@ -182,7 +183,10 @@ class Needs:
         if not _is_program_folder(folder) or prefix == "/":
             return
         is_shared = prefix == self._tree.home or self._allowed.is_mixed(prefix)
-        for part in ("lib", "lib64", "libexec", "include", "share") if is_shared else ("",):
+        if prefix.startswith(f"{self._tree.home}/.") and os.path.dirname(prefix) == self._tree.home:
+            # Many tools keep their keys beside their `bin`, as in ~/.docker.
+            is_shared |= not any(self._tree.look(f"{prefix}/{sign}") for sign in ("pyvenv.cfg", "conda-meta"))
+        for part in INSTALLED.split() if is_shared else ("",):
             self._allowed.show(f"{prefix}/{part}")
         for part in CODE_FOLDERS:
             self._allowed.protect(f"{prefix}/{part}")

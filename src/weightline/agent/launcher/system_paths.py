@@ -52,6 +52,8 @@ MODELS_CODE = ".cache/huggingface/modules"
 """In HOME. A model's own code is copied there under its folder's name, so it is not shared unasked."""
 CODE_FOLDERS = ("bin", "sbin", "condabin", "libexec", "lib", "lib64")
 """The parts of an installation that are read-only."""
+INSTALLED = "lib lib64 libexec include share"
+"""What a program gets beside its `bin`, where the rest of that folder may hold keys."""
 HOME_CACHES = ".cache .cache/huggingface .cache/huggingface/hub .cache/torch .triton .nv .config .local"
 """Libraries fail if they cannot write in these, so each that is not shown is private, wherever it leads."""
 LINKS = ("/var/run", "/etc/mtab")
