@@ -1,6 +1,7 @@
 """A controller's clocks."""
 
 import logging
+import math
 import statistics
 import time
 from collections.abc import Callable
@@ -62,8 +63,10 @@ class Clock:
         """Leaves out this process's pauses and waits for a core, so that others are not blamed for them."""
         self.listening_s = 0.0
         """Times machines' silence. It is like `awake_s`, but leaves out less while `hears_fleet`."""
+        self.passed_on_s = -math.inf
+        """What had reached this controller's host by that `listening_s` has since been read."""
         self.hears_fleet: Callable[[], bool] = lambda: False
-        """Whether nearly all heartbeats come in time, so that want of a core does not explain the rest."""
+        """Whether heartbeats get through in time, so that want of a core does not explain a late one."""
 
     def now(self) -> float:
         """Unix time as most controllers have it. It jumps only in `agree`."""

@@ -37,11 +37,11 @@ class Surroundings:
         credentials.server_context()
         trust, address = SiteTrust(credentials), config.listen or config.member.address
         return cls(
-            Clock(priority.denied_s),
+            clock := Clock(priority.denied_s),
             SystemRandom(),
             Catalog(Replica(config, network=network)),
             network,
             credentials,
-            partial(tls_proxies.serve, config.name, address, credentials, trust=trust),
+            partial(tls_proxies.serve, config.name, address, credentials, clock=clock, trust=trust),
             trust,
         )

@@ -6,6 +6,7 @@ import psutil
 import pytest
 from msgspec import msgpack
 
+from weightline.controller.clock import Clock
 from weightline.controller.sessions import tls_proxies
 from weightline.net.channel import MAX_MESSAGE_BYTES, Channel, connect
 from weightline.net.listening import listening_socket
@@ -27,7 +28,12 @@ class Caller:
 
 
 @pytest.fixture
-async def call(tmp_path, monkeypatch):
+def clock() -> Clock:
+    return Clock()
+
+
+@pytest.fixture
+async def call(tmp_path, monkeypatch, clock):
     """Connects, under a name, to a controller that answers each text with the caller's name and the text."""
     monkeypatch.setattr(tls_proxies, "CONNECTIONS_A_PROXY", 3)
     authority = Authority.create(tmp_path / "authority")
@@ -44,7 +50,7 @@ async def call(tmp_path, monkeypatch):
 
     credentials = authority.issue(tmp_path / "c", Role.CONTROLLER, "c")
     serving = asyncio.create_task(
-        tls_proxies.serve("c", address, credentials, lambda: Channel(TEXT, None, opened))
+        tls_proxies.serve("c", address, credentials, lambda: Channel(TEXT, None, opened), clock)
     )
     await asyncio.sleep(0)
     yield call
@@ -65,6 +71,26 @@ async def test_each_caller_gets_its_own_answers_as_proxies_are_added(call):
     for text in ("short", "long" * 500_000):
         answers = await asyncio.gather(*(caller.say(text) for caller in callers.values()))
         assert answers == [f"{name} {text}" for name in callers]
+
+
+async def test_the_clock_learns_how_far_the_slowest_proxy_has_passed_everything_on(call, clock):
+    async def passes(listening_s: float) -> None:
+        clock.listening_s = listening_s
+        while clock.passed_on_s < listening_s:
+            await asyncio.sleep(0.05)
+
+    callers = [await call(f"m{number}") for number in range(4)]
+    while len(running_proxies()) < 2:
+        await asyncio.sleep(0.05)
+    await passes(1.0)
+    (stopped := running_proxies()[0]).suspend()
+    while stopped.status() != psutil.STATUS_STOPPED:
+        await asyncio.sleep(0.05)
+    passing = asyncio.create_task(passes(2.0))
+    assert not (await asyncio.wait([passing], timeout=4 * tls_proxies.CHECK_S))[0]
+    stopped.resume()
+    await passing
+    assert await callers[0].say("hello") == "m0 hello"
 
 
 async def test_nonsense_ends_only_its_own_connection(call):

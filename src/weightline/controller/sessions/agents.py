@@ -180,9 +180,10 @@ class AgentSessions:
         return bool(self._hellos_s) and self._clock.awake_s - self._hellos_s[-1] < CALLING_S
 
     def few_are_late(self, between_controllers: int) -> bool:
+        """Leaving out those whose heartbeats cannot be waiting in a proxy."""
         since_s = self._clock.listening_s - LATE_AFTER_S
         late = sum(heard_s < since_s for heard_s in islice(self._heard_s.values(), FEW_LATE + 1))
-        return late + between_controllers <= FEW_LATE
+        return late * (self._clock.passed_on_s < since_s) + between_controllers <= FEW_LATE
 
     def hand_on(self, count: int, address: str) -> None:
         """The next agents to send a heartbeat are asked to move to that controller."""

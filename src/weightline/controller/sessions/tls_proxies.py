@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import socket
 import subprocess
@@ -11,6 +12,7 @@ from typing import Any
 
 from msgspec import msgpack
 
+from weightline.controller.clock import Clock
 from weightline.controller.sessions import tls_proxy
 from weightline.controller.sessions.tls_proxy import Event, ProxyChannel
 from weightline.etcd.supervisor import tether
@@ -31,6 +33,7 @@ async def serve(
     address: str,
     credentials: Credentials,
     make: Callable[[], asyncio.Protocol],
+    clock: Clock,
     trust: SiteTrust | None = None,
 ) -> None:
     """Runs until cancelled. To each protocol, its connection looks like any other TLS connection."""
@@ -54,6 +57,9 @@ async def serve(
                     proxies.append(_TlsProxy(node, credentials, listener, make))
                     await proxies[-1].connect()
                     tell_authorities()
+                clock.passed_on_s = min(each.echoed_s for each in proxies)
+                for each in proxies:
+                    each.line.post(tls_proxy.ECHO, msgpack.encode(clock.listening_s))
                 await asyncio.sleep(CHECK_S)
         finally:
             for each in proxies:
@@ -76,6 +82,7 @@ class _TlsProxy:
         self.line.on_message, self.line.on_close = self._receive, self._ended
         self._make = make
         self.is_connected = False
+        self.echoed_s = -math.inf
         self._socket, far_end = socket.socketpair()
         with far_end:
             shared = listener.fileno(), far_end.fileno()
@@ -100,7 +107,9 @@ class _TlsProxy:
         for number, content in events:
             try:
                 if isinstance(content, bytes):
-                    if protocol := self.protocols.get(number):
+                    if number == tls_proxy.ECHO:
+                        self.echoed_s = msgpack.decode(content, type=float)
+                    elif protocol := self.protocols.get(number):
                         protocol.data_received(content)
                 elif content is None:
                     self.hang_up(number)

@@ -25,6 +25,8 @@ Event = tuple[int, dict[str, Subject] | bytes | None]
 
 AUTHORITIES = -1
 """In place of a number, from the controller: the bytes give each visitor's authority."""
+ECHO = -2
+"""Likewise. The proxy sends the bytes back, behind all that it had received by then."""
 HEARTBEAT = frame(Heartbeat())
 HEARTBEAT_WAIT_S = 0.02
 """Heartbeats are batched for this long, so that thousands a second wake the controller only a few times."""
@@ -93,6 +95,8 @@ async def serve(credentials: Credentials, listener: socket.socket, to_controller
         for number, content in events:
             if number == AUTHORITIES and isinstance(content, bytes):
                 reception.admit(msgpack.decode(content, type=dict[str, str]))
+            elif number == ECHO:
+                line.post(ECHO, content, HEARTBEAT_WAIT_S)
             transport = transports.get(number)
             if transport is None or transport.is_closing():
                 continue
