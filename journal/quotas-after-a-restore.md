@@ -13,5 +13,8 @@ With one simulated machine cut off during the restore, a Pod, a plain start and 
 The mark is in each machine's record. The leader's own reports would not do, since a new leader cannot tell a machine that has been silent since the restore from one that fell silent later.
 A report alone does not clear it either, because the adoption follows in a later commit.
 
-**What remains.** A machine that was not alive in the backup has no known size, and may be gone for good, as in a pool that is often scaled in. It counts as wide as the widest other, but only while the leader first waits for
-the fleet. If it reports later than that, its servers are found running and can take a team past its quota.
+**A machine that stays away.** One that was not alive in the backup has no known size, and may be gone for good, as in a pool that is often scaled in. It counts as wide as the widest other, but only until any machine would be dead.
+Counting it until an operator speaks would let each machine that had left stop a team for good. So quotas give it up, and its record says that when it returns.
+Had the catalog known its servers, they would have been lost at its death. Each is now adopted if it fits its team's quota, and is otherwise lost, with its drain period.
+
+The rule cannot apply to every adoption, since a quota may have been lowered, and just after a restore the backup's ended starts still count. It cannot apply to Pods, which are Kubernetes' to stop.

@@ -91,6 +91,7 @@ def reconcile(
             resumes=None,
             dead_by_operator=False,  # It may have been mended since.
             uncounted=True,
+            overdue=False,
         )
         if name in forgotten:
             yield Deletion(Machine, name)

@@ -128,6 +128,11 @@ class Quotas:
         )
         return fitting, Reason(Code.NO_CAPACITY, message, OVER_QUOTA)
 
+    def is_beyond(self, start: Start) -> bool:
+        """Whether a server that is not on record would take its team over its quota."""
+        quota = self._quota(team := team_of(start, self._teams), start.spec)
+        return quota is not None and bool(start.gpus) and self.used(team) + len(start.gpus) > quota
+
     def count_for(self, deployment: Deployment) -> tuple[int, Reason | None]:
         """How many replicas it may run now, and why not its count."""
         if not self.binds(deployment):

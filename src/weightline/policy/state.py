@@ -181,9 +181,16 @@ class CatalogState:
         self.quotas = Quotas(self.teams, self.deployments, self.starts_of_deployment, self._uncounted_gpus)
 
     def _uncounted_gpus(self) -> int:
+        return self._uncounted.gpus(self._awaits_unheard)
+
+    def is_counted(self, machine: str) -> bool:
+        """Whether quotas leave room for what it may be running."""
+        return self.is_alive(machine) or (self._awaits_unheard and self.enrolments[machine].unheard)
+
+    @property
+    def _awaits_unheard(self) -> bool:
         """A machine that was not alive in the backup may be gone for good, so it is awaited only at first."""
-        restore = self.deleted_deployments
-        return self._uncounted.gpus(with_unheard=bool(restore.unknown_since) or restore.awaits_unheard)
+        return bool(self.deleted_deployments.unknown_since) or self.deleted_deployments.awaits_unheard
 
     @property
     def pod_access(self) -> PodAccess:

@@ -127,6 +127,8 @@ class Machine(Data, tag="machine"):
     """Of its latest death. Silence alone says nothing of what is on its disk."""
     uncounted: bool = False
     """The catalog was restored, and may still lack some of its servers."""
+    overdue: bool = False
+    """While it was `uncounted`, quotas stopped counting it, so others may have taken its servers' share."""
     unwitnessed: tuple[str, ...] = ()
     """The starts that were on it when it booted again, if nothing shows that this boot is not a clone's."""
 

@@ -6,6 +6,7 @@ from tests.support.policy.scheduling import manifest
 from tests.support.simulation.restores import Restores
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
+from weightline.records.machines import Duty
 from weightline.records.pods import PodAccess, PodRequest
 from weightline.records.starts import Owner, Start, StartSpec, State
 
@@ -83,7 +84,6 @@ def test_such_a_machine_counts_until_it_is_as_good_as_dead(is_declared: bool) ->
     assert start(fleet, 2).state is State.QUEUED
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a dead machine's servers are adopted too")
 @pytest.mark.parametrize("in_backup", [True, False])
 def test_a_machine_that_reports_only_after_its_death_leaves_its_team_within_quota(in_backup: bool) -> None:
     fleet = restored_without_m0(quota=4, in_backup=in_backup)
@@ -92,3 +92,49 @@ def test_a_machine_that_reports_only_after_its_death_leaves_its_team_within_quot
     fleet.cut.clear()
     fleet.run(5)
     assert fleet.catalog.quotas.used("t") <= 4
+
+
+@pytest.mark.parametrize("in_backup", [True, False])
+@pytest.mark.parametrize("is_declared", [True, False])
+@pytest.mark.parametrize(("quota", "is_kept"), [(5, False), (6, True)])
+def test_its_server_is_kept_if_it_fits_and_is_otherwise_lost_and_drained(
+    in_backup: bool, is_declared: bool, quota: int, is_kept: bool
+) -> None:
+    fleet = restored_without_m0(quota, in_backup)
+    (late,) = fleet.servers()
+    fleet.submit(commands.DeclareDead(("m0",))) if is_declared else fleet.run(330)
+    assert start(fleet, 2).state is State.QUEUED
+    fleet.cut.clear()
+    fleet.run(3)
+    assert late in fleet.servers() and (late in fleet.catalog.starts) == is_kept
+    fleet.run(30)
+    assert (late in fleet.servers()) == is_kept and fleet.catalog.quotas.used("t") == 2 + 4 * is_kept
+    assert not fleet.catalog.machines["m0"].lost
+
+
+@pytest.mark.parametrize("in_backup", [True, False])
+def test_a_machine_that_reports_in_time_keeps_its_servers_beyond_a_lowered_quota(in_backup: bool) -> None:
+    fleet = restored_without_m0(quota=4, in_backup=in_backup)
+    fleet.submit(commands.SetTeam("t", 1))
+    fleet.run(60)
+    fleet.cut.clear()
+    fleet.run(30)
+    assert len(fleet.servers()) == 1 and fleet.catalog.quotas.used("t") == 4
+
+
+def test_a_deployment_that_is_found_on_a_dead_machine_stays_within_its_teams_quota() -> None:
+    fleet = Restores(machines=2)
+    fleet.submit(commands.SetTeam("t", 4))
+    backup = fleet.back_up()
+    fleet.submit(commands.SetDuty(("m1",), Duty.CORDONED))
+    fleet.submit(
+        commands.ChangeDeployment("t/chat", DeploymentChanges(version="a:1", replicas=4), create=True)
+    )
+    fleet.run(10)
+    fleet.cut.add("m0")
+    fleet.restore(backup)
+    fleet.run(330)
+    assert start(fleet, 2).state is State.QUEUED
+    fleet.cut.clear()
+    fleet.run(60)
+    assert fleet.catalog.quotas.used("t") == 4 and len(fleet.servers()) == 3

@@ -15,7 +15,7 @@ from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.wait_record import farthest_source, note_delay
 from weightline.policy.scheduler.waiting import Waiting
 from weightline.records.commands import AdoptServers
-from weightline.records.machines import Duty, Machine
+from weightline.records.machines import Duty, Machine, Reprieve
 from weightline.records.reasons import ENDED_BEFORE_RESTORE, REBOOT_UNPROVEN, Code, Reason
 from weightline.records.reports import ALIVE, UP, Holding, Phase
 from weightline.records.starts import Group, Seat, Start, State
@@ -92,7 +92,7 @@ class Lifecycle:
         if machine.uncounted and (report := cache.report_of(machine)):
             servers = {held.start_id for held in report.holdings if held.phase in UP}
             if servers <= cache.state.starts_on[name].keys() | machine.lost:
-                cache.write(replace(machine, uncounted=False))
+                cache.write(replace(machine, uncounted=False, overdue=False))
 
     def adopt(self, command: AdoptServers) -> None:
         cache = self._cache
@@ -123,26 +123,28 @@ class Lifecycle:
                 copy_wish(cache, self._starts, wish)
                 deleted = tombstone_of(cache, wish.name, wish.revision)
             known = None if deleted else cache.state.deployments.get(held.deployment or "")
-            cache.write(
-                Start(
-                    held.start_id,
-                    held.spec.ranked_as(known.spec) if known and not known.restored else held.spec,
-                    State.PLACED,
-                    cache.now,
-                    machine.name,
-                    held.attempt,
-                    held.gpus,
-                    deployment=held.deployment,
-                    decisions=(f"{machine.name} was found running it, with no record in the catalog",),
-                    placed_at=cache.now,
-                    owner=held.owner,
-                    member=held.member,
-                    deployment_id=held.deployment_id,
-                    request=held.request,
-                    stands_down=held.role.stands_aside,
-                    role_since=held.role.since,
-                )
+            start = Start(
+                held.start_id,
+                held.spec.ranked_as(known.spec) if known and not known.restored else held.spec,
+                State.PLACED,
+                cache.now,
+                machine.name,
+                held.attempt,
+                held.gpus,
+                deployment=held.deployment,
+                decisions=(f"{machine.name} was found running it, with no record in the catalog",),
+                placed_at=cache.now,
+                owner=held.owner,
+                member=held.member,
+                deployment_id=held.deployment_id,
+                request=held.request,
+                stands_down=held.role.stands_aside,
+                role_since=held.role.since,
             )
+            if machine.overdue and not held.owner and cache.state.quotas.is_beyond(start):
+                self._lose(start)
+                continue
+            cache.write(start)
             is_new = self._adopt_group(cache.state.starts[held.start_id]) if held.member else True
             self.on_role_news(cache.state.starts[held.start_id], held)
             # Its deployment's next pass would stop a replica that seems to load with no drain.
@@ -161,6 +163,16 @@ class Lifecycle:
                 self._starts.stop(found)
             self._resume_drain(held)
         self._note_if_counted(machine.name)
+
+    def _lose(self, start: Start) -> None:
+        """As it would have been at its machine's death, had the catalog known of it. It gets its drain."""
+        cache, machine = self._cache, self._cache.state.machines[start.machine or ""]
+        reprieves = machine.reprieves | {start.name: Reprieve.DRAIN}
+        cache.write(replace(machine, lost=(*machine.lost, start.name), reprieves=reprieves))
+        if not start.member:
+            cache.write(start)
+            message = f"{machine.name} was given up after a restore, and its team's quota has been used since"
+            cache.end(start, State.LOST, Reason(Code.MACHINE_DEAD, message))
 
     def _resume_drain(self, held: Holding) -> None:
         """A group that has yet to be seen running would be stopped with no drain."""

@@ -224,7 +224,7 @@ class Liveness:
         machine = replace(machine, reprieves=self._reprieves(machine, lost), dead_by_operator=by_operator)
         staying = (each for each in lost if machine.reprieves.get(each.server_id) is Reprieve.ADOPT)
         adoptable = {each.server_id: (each.spec.version, each.deployment or "") for each in staying}
-        machine = replace(machine, adoptable=machine.adoptable | adoptable)
+        machine = replace(machine, adoptable=machine.adoptable | adoptable, overdue=machine.uncounted)
         why = "was declared dead by an operator" if by_operator else "stopped answering and was declared dead"
         for start in lost:
             cache.end(start, State.LOST, Reason(Code.MACHINE_DEAD, f"machine {machine.name} {why}"))

@@ -50,9 +50,10 @@ class Registrations:
             raise WeightlineError(Code.UNAUTHORIZED, message)
         known = cache.state.machines.get(name)
         restored = command.incarnation > 0 and command.generation != cache.generation
+        overdue = bool(known and known.overdue) or (restored and not cache.state.is_counted(name))
         if known and known.process_id == command.process_id:
             dead_revision = 0 if restored else known.dead_revision
-            cache.write(replace(known, spec=command.spec, dead_revision=dead_revision))
+            cache.write(replace(known, spec=command.spec, dead_revision=dead_revision, overdue=overdue))
             return
         # A restored record may be of an earlier process, but also of one that has replaced this one.
         if known and not (
@@ -81,6 +82,7 @@ class Registrations:
                 dead_revision=0,
                 set_aside_until=0.0,
                 uncounted=machine.uncounted if known else restored,
+                overdue=overdue,
             )
         )
 
