@@ -10,6 +10,7 @@ from weightline.records.starts import Start
 
 CLOSED_S = 3.0
 """A leader commits several times a second, and an ordinary failover is over sooner than this."""
+LONGEST_READ_S = 60.0
 UNREPORTED = Reason(Code.MACHINE_SILENT, "its machine has not reported it since the catalog was away")
 
 
@@ -24,6 +25,8 @@ class Doubts:
         self.replicas: set[str] = set()
         self.expected_by = 0.0
         """Until then, machines that are well may still be on their way back."""
+        self._disproved: dict[str, float] = {}
+        """When each left doubt by ceasing to serve. A read that began earlier still has its old record."""
         self._state = state
         self._telemetry = telemetry
         self._committed_at = 0.0
@@ -33,7 +36,14 @@ class Doubts:
         starts = filter(None, map(self._state.starts.get, self.replicas))
         return {each.name for each in starts if each.deployment}
 
+    def covers(self, start: Start) -> bool:
+        """Whether this record, which may have been read a while ago, needs a warning."""
+        return start.name in self.replicas or (start.name in self._disproved and start.is_serving)
+
     def opened(self, now: float) -> None:
+        self._disproved = {name: at for name, at in self._disproved.items() if at > now - LONGEST_READ_S}
+        known = self._state.starts
+        self._disproved |= {n: now for n in self.replicas if not (n in known and known[n].is_serving)}
         self._committed_at, self.expected_by = now, now + FAILOVER_S
         replicas = (each for each in self._state.starts.values() if not each.member)
         self.replicas = {each.name for each in replicas if each.is_serving and not self._is_reported(each)}
@@ -46,7 +56,11 @@ class Doubts:
     def committed(self, changed: Iterable[Start], now: float) -> None:
         self.answered(now)
         self._committed_at = now
-        for start in changed if self.replicas else ():
+        for start in changed if self.replicas or self._disproved else ():
+            if start.is_serving:
+                self._disproved.pop(start.name, None)
+            elif start.name in self.replicas:
+                self._disproved[start.name] = now
             if start.name in self.replicas and (not start.is_serving or self._is_reported(start)):
                 self.replicas.remove(start.name)
 

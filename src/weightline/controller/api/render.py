@@ -300,7 +300,7 @@ class Renderer:
 
     def endpoint(self, start: Start) -> views.StartView:
         view = self.start(start)
-        return replace(view, reason=UNREPORTED) if start.name in self.doubts.replicas else view
+        return replace(view, reason=UNREPORTED) if self.doubts.covers(start) else view
 
     def is_confirmed(self, start: Start) -> bool:
         return start.is_serving and start.name not in self.doubts.replicas

@@ -95,9 +95,7 @@ async def get_start(api: Api, id: str) -> StartView:
     """Read a start."""
     [start] = await api.remotes.up_to_date(await known_starts(api, [id]))
     return (
-        (await page_of(api, [start])).items[0]
-        if id in api.render.doubts.replicas
-        else api.render.start(start)
+        (await page_of(api, [start])).items[0] if api.render.doubts.covers(start) else api.render.start(start)
     )
 
 
@@ -169,11 +167,11 @@ async def known_starts(api: Api, ids: Sequence[str], viewer: Viewer = WHOLE_FLEE
 async def page_of(api: Api, starts: Iterable[Start]) -> Page[StartView]:
     """Just after an outage, a replica shows as well only once its machines have said so."""
     starts = list(starts)
-    await api.await_reports_of(doubted := api.render.doubts.replicas & {start.name for start in starts})
+    await api.await_reports_of(api.render.doubts.replicas & {start.name for start in starts})
 
     def view_of(start: Start) -> StartView:
         view, latest = api.render.start(start), api.state.starts.get(start.name)
-        if start.name not in doubted or (latest and api.render.is_confirmed(latest)):
+        if not api.render.doubts.covers(start):
             return view
         return replace(view, reason=(latest and latest.reason) or UNREPORTED)
 

@@ -145,9 +145,10 @@ class Hosting:
         await self._own.bury_lost(taken)
         generation, revision = self._catalog.generation, self._catalog.revision
         render = self._own.render
-        starts = tuple(map(render.start, await self._own.read(ids)))
         render.doubts.answered(self._core.monotonic())
-        return News(generation, revision, starts, tuple(render.doubts.replicas.intersection(ids)))
+        starts = await self._own.read(ids)
+        doubted = tuple(each.name for each in starts if render.doubts.covers(each))
+        return News(generation, revision, tuple(map(render.start, starts)), doubted)
 
     async def _watch(self, sender: Site, watch: shares.Watch) -> shares.Changes:
         session, catalog = self._sessions.get(sender.name), self._catalog
