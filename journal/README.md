@@ -132,7 +132,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [name-look-ups](name-look-ups.md) | Slow name servers | |
 | [bounded-steps](bounded-steps.md) | Keeping one step from unseating every leader | |
 | [revocations-that-last](revocations-that-last.md) | Revocations that rest on no clock, and outlast a restore | |
-| [what-no-restore-can-know](what-no-restore-can-know.md) | Three limits, and why no design removes them | |
+| [what-no-restore-can-know](what-no-restore-can-know.md) | Four limits, and why no design removes them | |
 | [regular-backups](regular-backups.md) | Where the leader's hourly backups lie, and which ones stay | |
 
 ## The API, clients and publishing
@@ -434,6 +434,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [edited_runtime_unguards_a_direct_reader](bugs/edited_runtime_unguards_a_direct_reader.md) | After an edit of `direct_io`, an older server read an unchecked disk |
 | [embedder_without_its_weights_is_saved](bugs/embedder_without_its_weights_is_saved.md) | An embedder was saved without its transformer's weights |
 | [emptied_allowance_stays_in_force](bugs/emptied_allowance_stays_in_force.md) | A withdrawn allowance stayed in force |
+| [emptied_mirror_stays_ready](bugs/emptied_mirror_stays_ready.md) | An emptied mirror stayed `ready` while the origin was away |
 | [emptied_store_keeps_pods_on_no_files](bugs/emptied_store_keeps_pods_on_no_files.md) | A budget kept Pods on an empty folder if the store was emptied under a running agent |
 | [empty_deployment_takes_too_many_attachments](bugs/empty_deployment_takes_too_many_attachments.md) | A deployment without replicas accepted more attachments than a server takes |
 | [enclave_devices_are_hidden_as_disks](bugs/enclave_devices_are_hidden_as_disks.md) | `/dev/sgx_enclave` was hidden as a disk |
@@ -530,6 +531,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [guest_restore_undoes_its_join](bugs/guest_restore_undoes_its_join.md) | A restored guest lost its fleet |
 | [guest_starts_a_retired_version](bugs/guest_starts_a_retired_version.md) | A guest that was cut off started a version after `retire` was acknowledged |
 | [guest_that_was_off_never_finds_a_new_controller](bugs/guest_that_was_off_never_finds_a_new_controller.md) | A site that only dials out was cut off for good |
+| [guest_trusts_old_folders](bugs/guest_trusts_old_folders.md) | A guest trusted folders from before its join, or before it grew |
 | [guest_upgraded_first_cannot_forget](bugs/guest_upgraded_first_cannot_forget.md) | A guest that was upgraded first failed every `forget` |
 | [guests_verify_trusts_an_old_read](bugs/guests_verify_trusts_an_old_read.md) | A guest's `verify` called an altered version sound |
 | [halt_goes_back_two_releases](bugs/halt_goes_back_two_releases.md) | A halt went back two releases if the deployment was short of its count |
@@ -611,6 +613,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [late_copy_passes_a_digest_check](bugs/late_copy_passes_a_digest_check.md) | A late copy of a refused start could run, if the start stated a digest |
 | [late_machine_lets_a_team_pass_its_quota](bugs/late_machine_lets_a_team_pass_its_quota.md) | After a restore, a late machine let a team pass its quota |
 | [late_machine_loses_its_cordon](bugs/late_machine_loses_its_cordon.md) | A machine that the backup lacked lost its cordon if it reported late |
+| [late_machine_passes_a_quota](bugs/late_machine_passes_a_quota.md) | A machine that returned from the dead after a restore took a team over its quota |
 | [late_member_is_listed_without_the_adapter](bugs/late_member_is_listed_without_the_adapter.md) | A group was listed with an adapter that a late member never got |
 | [late_namesake_gets_the_deleted_ones_adapter](bugs/late_namesake_gets_the_deleted_ones_adapter.md) | A deployment whose machine reported late loaded its deleted namesake's adapter |
 | [late_origin_brings_no_cordons](bugs/late_origin_brings_no_cordons.md) | A restore while the origin was away lost the cordons, and cut a deleted deployment's drain short |
@@ -778,6 +781,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [priority_on_old_agents_ends_replacement](bugs/priority_on_old_agents_ends_replacement.md) | A priority that old agents could not carry ended replacement |
 | [private_folder_in_a_copy_stops_all_starts](bugs/private_folder_in_a_copy_stops_all_starts.md) | A private folder inside one copy stopped every start on the machine |
 | [program_in_memory_cannot_run](bugs/program_in_memory_cannot_run.md) | A version in memory could not run its programs |
+| [promotion_undoes_the_last_retirements](bugs/promotion_undoes_the_last_retirements.md) | A promotion after the loss of the catalog undid retirements in silence |
 | [proxies_and_firewalls_end_quiet_calls](bugs/proxies_and_firewalls_end_quiet_calls.md) | Proxies held streams back and ended long calls, and firewalls forgot idle connections |
 | [publish_among_many_deployments_stops_all_writes](bugs/publish_among_many_deployments_stops_all_writes.md) | With many deployments, one publish stopped all writes |
 | [publish_gives_up_before_45_s](bugs/publish_gives_up_before_45_s.md) | A publish gave up on the origin before the promised 45 s |
@@ -834,6 +838,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [refused_forget_lands_late](bugs/refused_forget_lands_late.md) | A refused `forget` forgot the machine a moment later |
 | [refused_pod_goes_without_events](bugs/refused_pod_goes_without_events.md) | A refused Pod went without events |
 | [refused_reload_is_blamed_on_an_adapter](bugs/refused_reload_is_blamed_on_an_adapter.md) | A refused reload was blamed on a sound adapter |
+| [refused_restore_follows_a_strangers_promotion](bugs/refused_restore_follows_a_strangers_promotion.md) | A refused restore made a cluster follow its neighbour's promotion |
 | [refused_restore_marks_the_cluster_lost](bugs/refused_restore_marks_the_cluster_lost.md) | A refused restore told the origin that the backup's cluster was lost |
 | [refused_retire_lands_late](bugs/refused_retire_lands_late.md) | A refused `retire` retired the version later |
 | [refused_stop_takes_effect](bugs/refused_stop_takes_effect.md) | A refused stop still stopped a lost replica's server |
@@ -901,8 +906,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restore_doubles_an_adapter_on_trial](bugs/restore_doubles_an_adapter_on_trial.md) | A restore raised an adapter's count for good |
 | [restore_drops_a_revived_machines_replicas](bugs/restore_drops_a_revived_machines_replicas.md) | After a restore, `endpoints` was empty if the replicas' machine was dead in the backup |
 | [restore_drops_kept_copies](bugs/restore_drops_kept_copies.md) | A restore dropped `warm --keep` |
+| [restore_finishes_an_import_of_a_retired_version](bugs/restore_finishes_an_import_of_a_retired_version.md) | A restore finished the import of a retired version |
 | [restore_forgets_which_certificate_to_refuse](bugs/restore_forgets_which_certificate_to_refuse.md) | After a restore, etcd accepted a replaced controller's certificate |
 | [restore_hides_the_cause_of_a_loss](bugs/restore_hides_the_cause_of_a_loss.md) | The fault suite missed an operator's word when a restore followed |
+| [restore_ignores_what_a_mirror_knows](bugs/restore_ignores_what_a_mirror_knows.md) | A restore on an emptied origin ignored what the mirror knew |
 | [restore_in_an_upgrade_loads_a_namesakes_adapter](bugs/restore_in_an_upgrade_loads_a_namesakes_adapter.md) | Around an upgrade, a restore loaded a deleted deployment's adapter into its namesake's server |
 | [restore_in_upgrade_shuts_out_old_controllers](bugs/restore_in_upgrade_shuts_out_old_controllers.md) | A restore during an upgrade shut out the older controllers |
 | [restore_lets_a_team_pass_its_quota](bugs/restore_lets_a_team_pass_its_quota.md) | After a restore, a gated Pod took its team past its quota |
@@ -917,6 +924,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restore_retires_what_another_cluster_retired](bugs/restore_retires_what_another_cluster_retired.md) | A restore into a new cluster retired what an earlier cluster had retired |
 | [restore_says_that_machines_restarted](bugs/restore_says_that_machines_restarted.md) | Starts that were stopped since the backup were blamed on their machines |
 | [restore_starts_the_backups_release](bugs/restore_starts_the_backups_release.md) | A restore started the backup's release above the count |
+| [restore_starts_what_the_new_origin_retired](bugs/restore_starts_what_the_new_origin_retired.md) | A restore beside the old origin started what had been retired at the new one |
 | [restore_still_drops_a_keep](bugs/restore_still_drops_a_keep.md) | A restore still dropped `warm --keep` in two cases |
 | [restore_stops_a_group_that_reloads](bugs/restore_stops_a_group_that_reloads.md) | A restore stopped a group that was reloading |
 | [restore_stops_an_anywhere_server_on_a_new_machine](bugs/restore_stops_an_anywhere_server_on_a_new_machine.md) | A restore stopped a server of `--anywhere` whose machine had enrolled after the backup |
@@ -993,6 +1001,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [saved_version_is_purged_by_an_old_fact](bugs/saved_version_is_purged_by_an_old_fact.md) | A purged name was saved again, and then purged with no request |
 | [scale_wait_hangs_on_failing_servers](bugs/scale_wait_hangs_on_failing_servers.md) | `scale --wait` and `drain --wait` could wait for ever |
 | [scaling_in_a_new_cluster_empties_the_endpoints](bugs/scaling_in_a_new_cluster_empties_the_endpoints.md) | In a new cluster, setting a count emptied a deployment's endpoints |
+| [script_output_vanishes_in_home](bugs/script_output_vanishes_in_home.md) | A script's output vanished in `HOME`, and `~/.docker/bin` showed `~/.docker` |
 | [scrub_sticks_on_a_busy_copy](bugs/scrub_sticks_on_a_busy_copy.md) | The scrub never reached some copies |
 | [second_clone_takes_idle_machines_name](bugs/second_clone_takes_idle_machines_name.md) | A machine remembered only its last clone's address |
 | [second_host_takes_a_nodes_name](bugs/second_host_takes_a_nodes_name.md) | A second host took a Node's name during an upgrade |
@@ -1020,6 +1029,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [silent_member_ends_a_serving_group](bugs/silent_member_ends_a_serving_group.md) | A serving group was ended with no drain when one member's agent was away |
 | [silent_node_without_gpus_blocks_every_quota](bugs/silent_node_without_gpus_blocks_every_quota.md) | After a restore, a silent node with no GPUs stopped every team |
 | [silent_origin_delays_a_failed_publish](bugs/silent_origin_delays_a_failed_publish.md) | A silent origin failed a publish later than promised |
+| [simulation_asks_the_metadata_address](bugs/simulation_asks_the_metadata_address.md) | The simulation of promotions asked the cloud's metadata address |
 | [site_evicts_on_unread_custodians](bugs/site_evicts_on_unread_custodians.md) | A site evicted the only sound copy on the word of three unread custodians |
 | [site_is_removed_unheard](bugs/site_is_removed_unheard.md) | `site remove` lost what only that site knew |
 | [site_takeover_lets_retain_purge](bugs/site_takeover_lets_retain_purge.md) | A site's takeover let `retain` purge what it kept and served |
@@ -1038,6 +1048,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [slow_origin_gives_no_byte](bugs/slow_origin_gives_no_byte.md) | A slow origin gave no byte |
 | [slow_origin_never_proves_a_copy](bugs/slow_origin_never_proves_a_copy.md) | The origin's proof never ended below 1.1 MB/s |
 | [slow_publishers_sound_copy_ranks_last](bugs/slow_publishers_sound_copy_ranks_last.md) | A new version's first start failed on a rotten file, beside a sound one |
+| [slow_read_shows_a_dead_server](bugs/slow_read_shows_a_dead_server.md) | A read that waited for another site showed a dead server as well |
 | [slow_rebuilder_holds_up_a_start](bugs/slow_rebuilder_holds_up_a_start.md) | A rebuild from a slow disk held up starts on sound machines |
 | [slow_restart_fails_the_test_of_a_hung_server](bugs/slow_restart_fails_the_test_of_a_hung_server.md) | A slow restart failed the test of a hung server |
 | [slow_share_stops_every_opening](bugs/slow_share_stops_every_opening.md) | Vetting whole mounts stopped a root server on a slow share, and refused it ordinary files |
@@ -1079,6 +1090,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [start_times_out_while_holders_read](bugs/start_times_out_while_holders_read.md) | A start timed out while holders read the copy that it had to evict |
 | [start_waits_for_ever_on_a_refused_file](bugs/start_waits_for_ever_on_a_refused_file.md) | A start waited for ever while the proof of a last copy kept failing |
 | [starts_of_two_sites_share_an_id](bugs/starts_of_two_sites_share_an_id.md) | Starts in different sites got the same id |
+| [starved_controller_misses_many_silent_machines](bugs/starved_controller_misses_many_silent_machines.md) | A starved controller was slow to notice four or more silent machines |
 | [starved_controller_offers_dead_servers](bugs/starved_controller_offers_dead_servers.md) | A starved controller offered a dead machine's servers |
 | [stateful_set_hides_a_budgets_circle](bugs/stateful_set_hides_a_budgets_circle.md) | A StatefulSet's missing Pod kept its other Pods on a damaged copy |
 | [status_names_another_teams_file](bugs/status_names_another_teams_file.md) | `status` showed a team a file of another team's version |

@@ -42,6 +42,21 @@ Release 0.7.0 gave deployments no ids and kept neither event outside the catalog
 | Give old backups ids when they are read | An id that nothing else has recorded distinguishes nothing |
 | **Drop it, and make such backups needless** | Chosen. The leader now takes [a backup](regular-backups.md) within minutes of the upgrade |
 
+## A mirror that was away
+
+This one came with mirrors. In one history the origin and the catalog are lost together while the mirror is well. In the other the mirror is away for a while first, and a version is retired in that time.
+The mirror, the backup and the machines are the same in both. The first must start that version, and the second must not.
+
+| Attempt | Outcome |
+|---|---|
+| Acknowledge no retirement, purge or revocation until every mirror has it | A full mirror could then not be purged, and an absent one would stop `retain`. The way out is `mirror remove`, which the absent mirror does not hear either. An older backup still names it, so the two histories return |
+| The leader writes the time to the mirror every few seconds | Its last time is the mirror's going in one history and the catalog's in the other. It also fills a bucket that keeps versions |
+| Ask the machines | They know only the versions that they hold |
+| **Write to the mirrors that answer before the acknowledgement, read all of them in a recovery, and refuse the promotion with the time of the mirror's last list** | Built. Only the operator knows what was done after that time |
+
+The refusal comes only in a site that was restored and promotes. A further site that lost its catalog at the same time gets no warning, and nor does a restore on an origin that was given an empty folder.
+Their retirements and purges are known to the other sites, if there are any.
+
 ## The check of this argument
 
-A model that wrote none of it agreed with all three pairs of histories. It corrected one claim, that a deployment could not state a digest.
+A model that wrote none of it agreed with the first three pairs of histories. It corrected one claim, that a deployment could not state a digest.

@@ -10,9 +10,9 @@ DISASTER_BREAKAGES = {
     "a version is missing": "recovery.savers_of = lambda facts: {facts.cluster}",
     "a version is retired instead of saved": """
 whole_facts = recovery.Recovery._whole_facts
-async def with_everyones_retirements(self):
+async def with_everyones_retirements(self, stores):
     retired = frozenset().union(*(each.retired for each in (await self.lists_at_origin()).values()))
-    return (await whole_facts(self)).merged(recovery.Lasting(retired=retired))
+    return (await whole_facts(self, stores)).merged(recovery.Lasting(retired=retired))
 recovery.Recovery._whole_facts = with_everyones_retirements
 """,
     "another cluster's files were deleted": "purging.users_of = lambda *_: ()",

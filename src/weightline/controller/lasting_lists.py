@@ -54,9 +54,12 @@ class LastingLists:
         """For a promotion. It costs one listing while nothing has changed."""
         folder, copied = f"{layout.CATALOGS}/{facts.cluster}/{controller}", self._copied.get(mirror)
         if not (copied and copied[0] is facts and copied[1] == (await mirror.sizes(folder)).keys()):
-            lists = shallow_copy(self)
-            lists._bucket = mirror
-            self._copied[mirror] = facts, await lists._write(folder, facts)
+            self._copied[mirror] = facts, await self.at(mirror)._write(folder, facts)
+
+    def at(self, store: Bucket) -> "LastingLists":
+        lists = shallow_copy(self)
+        lists._bucket = store
+        return lists
 
     async def is_as_written(self) -> bool:
         """It is not if the origin has been restored from a backup, or has lost its disk."""

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from weightline.common.config import refuse_plain_http
 from weightline.common.waiting import within
+from weightline.etcd.lasting import Lasting
 from weightline.origin import layout
 from weightline.origin.addresses import check_options, is_bucket
 from weightline.origin.listing import leave_witness, whole_sizes
@@ -145,17 +146,31 @@ class Mirrors:
         if if_new and name in self._known:
             return self._known[name]
         mirror = self._record_for(name, body)
-        if all(each.id != mirror.id for each in self.in_use):
-            await self._check(self._stores.open(mirror))
+        is_new = all(each.id != mirror.id for each in self.in_use)
+        if is_new and (recalled := await self._check(self._stores.open(mirror))):
+            return recalled
         await core.submit(RecordStores((mirror,)), key)
-        await core.recovery.secure()
+        # Its settings must be open to change while the origin is gone, and a restore may undo them.
+        await (core.recovery.secure() if is_new else core.recovery.try_to_secure())
         return mirror
 
-    async def _check(self, store: MirrorStore) -> None:
+    async def _recall(self, store: MirrorStore) -> Mirror | None:
+        """A mirror that was added after the backup has its own record, so it needs no origin."""
+        facts = await self._core.recovery.facts_in(store) if self._catalog.has_lost_writes else Lasting()
+        lost = (each for name, each in facts.mirrors.items() if name not in self._known and not each.removed)
+        if mirror := next((each for each in lost if each.url == store.record.url), None):
+            self._core.recovery.remember(facts)
+            await self._core.submit(RecordStores(tuple(facts.mirrors.values())))
+        return mirror
+
+    async def _check(self, store: MirrorStore) -> Mirror | None:
+        """Returns its record if a restore had lost that."""
         core, mirror = self._core, store.record
         try:
             async with asyncio.timeout(CHECK_S):
                 await self._check_host(store)
+                if recalled := await self._recall(store):
+                    return recalled
                 present = [self._stores, *(each for each in self._stores.mirrors if not each.is_away)]
                 await check_mirror(store, present, core.recovery.saver_ids() - {""})
         except TimeoutError:
@@ -163,6 +178,7 @@ class Mirrors:
         except WeightlineError as error:
             code = Code.CONFLICT if error.reason.code is Code.CONFLICT else Code.BAD_REQUEST
             raise WeightlineError(code, f"the mirror was not added: {error}", "bad_mirror") from None
+        return None
 
     async def remove(self, name: str, key: str | None) -> Mirror:
         await self._core.barrier()

@@ -10,6 +10,7 @@ import logging
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
+from datetime import UTC, datetime
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -125,14 +126,30 @@ class Promotion:
             raise refuse(f"not every node of {', '.join(old)} is known to run 0.9.0 or later")
         if problem := await self._tell_majority(mirror):
             raise refuse(problem)
-        if not force and (lacking := await self._count_lacking(store)):
-            raise refuse(f"it lacks {lacking} versions, which would have to be published again; add --force")
+        if not force and (losses := await self._losses(store)):
+            raise refuse(f"{'; '.join(losses)}; add --force to go on all the same")
+        if not force and await self._origin_answers():
+            raise refuse("the origin has come back meanwhile")
+
+    async def _losses(self, store: MirrorStore) -> list[str]:
+        losses = []
+        if lacking := await self._count_lacking(store):
+            losses.append(f"it lacks {lacking} versions, which would have to be published again")
+        if self._catalog.state.deleted_deployments.awaits_facts:
+            # Nothing that is left can tell whether the mirror was away while the lost catalog went on.
+            lists = await whole_sizes(store.bucket, f"{layout.CATALOGS}/{self._catalog.cluster}")
+            at = max((layout.made_at(key.rpartition("/")[2]) for key in lists), default=0.0)
+            since = (
+                f"after {datetime.fromtimestamp(at, UTC):%Y-%m-%dT%H:%M:%SZ}" if at else "since the backup"
+            )
+            losses.append(
+                f"the catalog was lost too, so what was retired, purged or revoked {since} may come back, "
+                "and would have to be repeated"
+            )
+        return losses
 
     async def _count_lacking(self, store: MirrorStore) -> int:
-        """The records may be as old as the origin's last answer, so the mirror is looked at too.
-
-        One listing shows every claim. Files are looked for only as long as a caller waits.
-        """
+        """The records may be as old as the origin's last answer, so every file is looked for too."""
         core, state, mirror = self._core, self._catalog.state, store.record
         taken = (name for name, each in state.taken.items() if not each.tentative)
         names = {name for name in (*state.versions, *taken) if not core.upkeep.is_purged(name)}
@@ -144,8 +161,7 @@ class Promotion:
             if files is None or len(await sound_copies(store, files)) < len(files):
                 lacking.add(name)
 
-        with suppress(TimeoutError):
-            await within(in_parallel(look, sorted(names - lacking)), ANSWER_S)
+        await in_parallel(look, sorted(names - lacking))
         barred = sum(not (v.purged or mirror.admits(v.terms.only_in)) for v in state.versions.values())
         unfilled = sum(v.lacking_versions for v in await core.mirrors.views() if v.name == mirror.name)
         return max(sum(not core.upkeep.is_purged(name) for name in lacking), barred + unfilled)
@@ -221,7 +237,7 @@ class Promotion:
             await core.names.registrar.tend()
         await core.recovery.secure()
         had = {name for name, each in state.stored.items() if mirror.id in each.whole_in}
-        core.audit.examine_soon(state.versions.keys() - had)
+        core.audit.examine_soon(state.versions)
         looks = [
             replace(
                 each,

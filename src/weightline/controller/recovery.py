@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from weightline.catalog import operations
 from weightline.catalog.catalog import Catalog
 from weightline.common.config import ControllerConfig
+from weightline.common.waiting import within
 from weightline.controller.beacon import Beacon
 from weightline.controller.chores import Chore
 from weightline.controller.lasting_lists import LastingLists
@@ -26,7 +27,7 @@ from weightline.origin import neighbours
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.layout import Claim
 from weightline.origin.listing import leave_witness
-from weightline.origin.store import Saved
+from weightline.origin.store import Origin, Saved
 from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.policy.retention import latest_save
@@ -38,14 +39,15 @@ from weightline.records import commands
 from weightline.records.attachments import Attachment
 from weightline.records.catalog import AWAITING_FACTS
 from weightline.records.deployments import DeletedDeployments, Deployment
-from weightline.records.levels import MIRRORS_LEVEL
+from weightline.records.levels import MIRRORS_LEVEL, SOLE_GUESTS_LEVEL
 from weightline.records.machines import Duty, Enrolment, Machine
-from weightline.records.mirrors import news_among
+from weightline.records.mirrors import Mirror, news_among
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import MOST_RULINGS
 from weightline.records.sites import NO_ORIGIN, Site
 from weightline.records.versions import Version
 from weightline.sites import Sites
+from weightline.sites.names import ruled_by_others
 from weightline.sites.peers import shares_names
 from weightline.sites.reminders import Reminders
 
@@ -59,6 +61,7 @@ _GUEST_RESENDS_S = 30.0
 _DRILL_LOOKS_S = 10.0
 _SECURE_S = 4.0
 _TRY_S = 2.0
+_MIRRORS_S = 1.0
 _SECURE_TRIES = 3
 _MOST_PROOFS = 1_000
 _DRILL_NOTICE = (
@@ -88,6 +91,7 @@ class Recovery:
         self._unsaved: list[Lasting] = []
         self._saving = Chore(_SAVE_EVERY_S)
         self._uploading = Chore(_SAVE_EVERY_S, _ORIGIN_RETRY_S)
+        self._mirroring = Chore(_SAVE_EVERY_S)
         self._serials: tuple[int, dict[str, str]] | None = None
         self._problem = self._upload_problem = ""
         self._read_proofs: set[bytes] = set()
@@ -107,6 +111,7 @@ class Recovery:
         await asyncio.gather(
             self._saving.repeat(self._write_to_disk),
             self._uploading.repeat(self._write_to_origin),
+            self._mirroring.repeat(self._write_to_mirrors),
             self._recover_while_leading(),
             self._repeat_own_facts(),
             self._recall_as_guest(),
@@ -118,13 +123,12 @@ class Recovery:
     async def lists_at_origin(
         self, clusters: Collection[str] | None = None, but: Collection[str] = ()
     ) -> dict[str, Lasting]:
-        """A restore, which names its clusters, may be the first to find that a mirror has been promoted."""
-        await self._origin.find_promotion(self._lasting.mirrors.values() if clusters else ())
-        lists = await self._lists.read(clusters, but)
-        named = [mirror for each in lists.values() for mirror in each.mirrors.values()] if clusters else []
-        return (
-            await self.lists_at_origin(clusters, but) if await self._origin.find_promotion(named) else lists
-        )
+        return await self._lists.read(clusters, but)
+
+    async def facts_in(self, store: Origin) -> Lasting:
+        """This cluster's, as that store has them."""
+        cluster = self._catalog.cluster
+        return (await self._lists.at(store.bucket).read([cluster])).get(cluster, Lasting())
 
     @property
     def is_drill(self) -> bool:
@@ -211,7 +215,7 @@ class Recovery:
                 await self._saving.turn()
                 for earlier in range(_SECURE_TRIES):
                     await asyncio.sleep(earlier * RETRY_S)
-                    if await self._uploading.turn():
+                    if (await asyncio.gather(self._uploading.turn(), self._await_mirrors()))[0]:
                         return
         message = (
             "this is in force, but a restore could undo it until the origin has a record of it "
@@ -219,8 +223,21 @@ class Recovery:
         )
         raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "not_yet_lasting")
 
+    async def _await_mirrors(self) -> None:
+        """Only briefly, or a mirror that is away or full would stop every revocation and purge."""
+        if self._origin.mirrors:
+            with suppress(TimeoutError):
+                await within(self._mirroring.turn(), _MIRRORS_S)
+
+    async def _write_to_mirrors(self) -> bool:
+        present = (each.bucket for each in self._origin.mirrors if not each.is_away)
+        copies = (within(self.copy_facts_to(each), _SECURE_S) for each in present)
+        await asyncio.gather(*copies, return_exceptions=True)  # The leader tries again by itself.
+        return True
+
     async def copy_facts_to(self, mirror: Bucket) -> None:
-        if self._lasting.cluster:
+        """Not while some may be lacking, since the time of a mirror's list says how much it knows."""
+        if self._lasting.cluster and not self._catalog.state.deleted_deployments.awaits_facts:
             await self._lists.copy_to(mirror, self._config.name, self._lasting)
 
     async def try_to_secure(self) -> None:
@@ -236,6 +253,11 @@ class Recovery:
         return self._config.origin.url == NO_ORIGIN or is_guest(self._catalog.state.sites)
 
     @property
+    def may_have_forgotten_its_fleet(self) -> bool:
+        """A guest that has yet to join looks like one on folders from before its join."""
+        return self._config.origin.url == NO_ORIGIN and len(self._catalog.state.sites) <= 1
+
+    @property
     def cluster(self) -> str:
         """The id that this controller last saw, even if the catalog is closed, or else the others' id."""
         return self._lasting.cluster or max(self._heard_ids(), key=lasting.is_drill, default="")
@@ -245,9 +267,11 @@ class Recovery:
 
     async def _look_for_other_controllers(self) -> None:
         await self._recalled.wait()
+        label, is_a_guest = self._catalog.replica.disk.label, self._is_guest or is_guest(self._lasting.sites)
         if self._id_at_origin():
             await self.beacon.look()
-        else:
+        # Release 0.8.0 let a guest grow, and only an operator can say that this one did not.
+        elif self.is_drill or not (is_a_guest and label and label.format < SOLE_GUESTS_LEVEL):
             self._catalog.replica.rejoin.awaits_origin = False
 
     async def _foretell_growth(self, grown: Membership) -> None:
@@ -271,7 +295,9 @@ class Recovery:
         catalog = self._catalog
         try:
             await catalog.barrier()
-            generation, promoted = catalog.generation, self._origin.promoted
+            generation, mirrors = catalog.generation, self._mirrors_to_ask()
+            silent = await self._origin.look_for_marks(mirrors)
+            promoted, stores = self._origin.promoted, self._origin.with_those_of(mirrors, but=silent)
             self._origin.damaged_claims.clear()
             facts, beyond, inherited = self.facts, list[Saved](), set[str]()
             if self._is_guest:
@@ -279,28 +305,35 @@ class Recovery:
                     facts = await self._take_guests_facts()
             else:
                 await leave_witness(self._origin.bucket)
-                inherited, facts = await self._inherited(), await self._whole_facts()
+                inherited, facts = await self._inherited(), await self._whole_facts(stores)
                 await self._repeat(self._lost(Lasting(sites=facts.sites)))
-                beyond = await self._origin.saved_beyond(set(catalog.state.versions))
+                for store in stores:
+                    known = {*catalog.state.versions, *(each.claim.manifest.version for each in beyond)}
+                    beyond += await store.saved_beyond(known)
             if shares_names(self._sites):
                 # Whoever names one of the others finishes its vote.
                 beyond = [each for each in beyond if each.is_settled]
             is_own = self._judge_of_claims(facts, inherited)
-            await self._save([*filter(is_own, beyond)], facts)
+            await self._save(own := [*filter(is_own, beyond)], await self._with_rulings(facts, own))
             foreign = [*filterfalse(is_own, beyond)]
             if of_all:
                 await self._adopt(foreign)
             await self._repeat(self._lost(facts))
-            if not self._is_guest:
+            self.remember(facts)
+            if self._origin.promoted is not promoted or _ids(self._mirrors_to_ask()) - _ids(mirrors):
+                return await self.recover(of_all)
+            awaited = [] if self.is_drill else silent
+            if not (self._is_guest or awaited):
                 await self._end_wait_for_facts(generation, facts)
             await self._repeat(_commands_to_keep(facts, catalog.state))
             if catalog.recovering:
                 await self._repeat(_commands_to_flag(facts, catalog.state))
-            self.remember(facts)
-            if catalog.recovering and not (self._is_guest or self.is_drill):
-                await self._rule_out_promotion()
-                if self._origin.promoted is not promoted:
-                    return await self.recover(of_all)
+            if awaited:
+                message = (
+                    f"mirror {', '.join(awaited)} does not answer, and may have been promoted since the "
+                    "backup; bring it back, or run `weightline mirror remove` if it never was"
+                )
+                raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
             await operations.end_recovery(catalog, generation)
         except WeightlineError as error:
             self._problem = str(error)
@@ -308,14 +341,17 @@ class Recovery:
         self._problem = ""
         return [each.claim.manifest.version for each in foreign if not (of_all or each.purged)]
 
-    async def _rule_out_promotion(self) -> None:
-        """Only a mirror can say that it has not become the origin, with names that the old one lacks."""
-        if silent := await self._origin.look_for_marks(self._catalog.state.mirrors.values()):
-            message = (
-                f"mirror {', '.join(silent)} does not answer, and may have been promoted since the backup; "
-                "bring it back, or run `weightline mirror remove` if it never was"
-            )
-            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
+    def _mirrors_to_ask(self) -> list[Mirror]:
+        """Any may have become the origin since the backup, or have what the origin has lost."""
+        known = self.facts.merged(Lasting(mirrors=dict(self._catalog.state.mirrors))).mirrors
+        return list(known.values()) if self._catalog.recovering and not self._is_guest else []
+
+    async def _with_rulings(self, facts: Lasting, versions: list[Saved]) -> Lasting:
+        """An import leaves its note at the origin first, and may have ended before it heard of a ruling."""
+        if not (shares_names(self._sites) and any(each.claim.cluster != facts.cluster for each in versions)):
+            return facts
+        ruled = ruled_by_others(self._sites, (await self.lists_at_origin()).values())
+        return replace(facts, retired=facts.retired | {name for name, each in ruled if each.binding})
 
     def _judge_of_claims(self, facts: Lasting, inherited: set[str]) -> Callable[[Saved], bool]:
         """Says which versions to save again. A drill cannot ask other sites, so it saves theirs too."""
@@ -359,18 +395,21 @@ class Recovery:
             else set()
         )
 
-    async def _whole_facts(self) -> Lasting:
+    async def _whole_facts(self, stores: list[Origin]) -> Lasting:
         """This cluster's, and those of the predecessors that it has yet to inherit.
 
         A predecessor may have come back to life, so it has no say in the versions that the catalog has.
+        The exception is a takeover that has read only the list at an origin which was replaced.
         """
         cluster = self._catalog.cluster
         facts = self.facts.merged(Lasting(cluster, predecessors=self._catalog.predecessors))
-        facts = reduce(Lasting.merged, (await self.lists_at_origin([cluster])).values(), facts)
+        facts = reduce(Lasting.merged, await in_parallel(self.facts_in, stores), facts)
+        was_misled = self._origin.promoted and self._catalog.state.deleted_deployments.awaits_facts
         if unread := facts.predecessors - await self._inherited():
             for each in (await self.lists_at_origin(unread)).values():
                 saved = self._catalog.state.versions
-                retired, purged = each.retired.difference(saved), each.purged.difference(saved)
+                retired = each.retired if was_misled else each.retired.difference(saved)
+                purged = each.purged.difference(saved)
                 theirs = replace(each.without_keys(), revoked=frozenset(), retired=retired, purged=purged)
                 places = {name: at for name, at in each.places.items() if name not in saved}
                 facts = facts.merged(replace(theirs, settings={}, detached={}, cordons={}, places=places))
@@ -509,6 +548,10 @@ class Recovery:
             self._upload_problem = str(error)
             return False
         return True
+
+
+def _ids(mirrors: list[Mirror]) -> set[str]:
+    return {each.id for each in mirrors}
 
 
 def savers_of(facts: Lasting) -> set[str]:

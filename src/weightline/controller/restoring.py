@@ -18,6 +18,7 @@ from weightline.origin import neighbours
 from weightline.policy.sites.places import is_guest
 from weightline.records.machines import Enrolment
 from weightline.records.manifests import Manifest
+from weightline.records.mirrors import Mirror
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.versions import Version
@@ -30,7 +31,7 @@ class RestorePlan(NamedTuple):
     """They are to hold on top of it."""
     lost_keys: Keys | None = None
     may_lack_facts: bool = False
-    """The origin is away, and this controller has no open catalog with every fact."""
+    """The origin is away or a mirror may know more, and no open catalog here has every fact."""
 
 
 async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> RestorePlan:
@@ -79,18 +80,23 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
     is_new = core.replica.describe().may_bootstrap
     restorer = succession.Restorer(facts, core.recovery.is_drill, heard, is_new, saved)
     succession.check_purpose(backup, restorer, drill, take_over)
+    # Only the recovery asks the mirrors, since a restore that is refused must follow nobody's promotion.
+    has_mirrors = any(each.mirrors for each in (facts, lists.get(info.cluster, facts)))
+    has_mirrors = has_mirrors or await asyncio.to_thread(any, records_in(path, Mirror))
     if drill or take_over:
         facts, lost_keys = succession.inherit(backup, facts, lists, drill)
-        return RestorePlan(versions, facts, lost_keys)
+        return RestorePlan(versions, facts, lost_keys, has_mirrors)
     cluster = info.cluster or facts.cluster
     # Controllers that had lost their id may have saved versions under a new one.
     interim = frozenset({facts.cluster} - {cluster, ""})
     facts = replace(facts, cluster=cluster, claimants=facts.claimants | interim)
     facts = facts.merged(lists.get(cluster, Lasting()))
     is_up_to_date = core.catalog.loaded and not (
-        interim or core.catalog.state.deleted_deployments.awaits_facts
+        interim
+        or core.catalog.state.deleted_deployments.awaits_facts
+        or core.recovery.may_have_forgotten_its_fleet
     )
-    may_lack_facts = not (has_read_facts or is_up_to_date)
+    may_lack_facts = not ((has_read_facts and not has_mirrors) or is_up_to_date)
     return RestorePlan(versions, facts.merged(Lasting(predecessors=info.predecessors)), None, may_lack_facts)
 
 

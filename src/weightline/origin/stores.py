@@ -6,7 +6,7 @@ import logging
 import math
 import os
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Container, Iterable
 from contextlib import aclosing, suppress
 from copy import copy as shallow_copy
 from typing import Any, Self
@@ -116,7 +116,7 @@ class Stores(Origin):
         """Follows any that it finds, and names the mirrors that are silent, and so may have one."""
 
         async def look(record: Mirror) -> str:
-            store = next((each for each in self._mirrors if each.id == record.id), None) or self.open(record)
+            store = self._store_of(record)
             with suppress(Gone, WeightlineError, TimeoutError):
                 if not store.is_away:
                     marks = await within(store.bucket.sizes(f"{PROMOTED}/{store.id}"), ANSWER_S)
@@ -127,6 +127,17 @@ class Stores(Origin):
 
         self.follow_promotion(records := list(records))
         return [*filter(None, await asyncio.gather(*map(look, in_use(records))))]
+
+    def with_those_of(self, records: Iterable[Mirror], but: Container[str]) -> list[Origin]:
+        """The origin, and then the mirrors of these records, which it may not follow yet."""
+        others = (each for each in in_use(records) if each.name not in but)
+        return [
+            self,
+            *(self._store_of(e) for e in others if not (self.promoted and e.id == self.promoted.id)),
+        ]
+
+    def _store_of(self, record: Mirror) -> MirrorStore:
+        return next((each for each in self._mirrors if each.id == record.id), None) or self.open(record)
 
     def open(self, record: Mirror) -> MirrorStore:
         mirror = MirrorStore(record, self.bucket.access, self._network, self.bucket.given_token)

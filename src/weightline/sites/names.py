@@ -19,7 +19,7 @@ from weightline.records.base import Data
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.names import check_version, version_of
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.rulings import Fact, Taken
+from weightline.records.rulings import Fact, Ruling, Taken
 from weightline.records.sites import Site
 from weightline.records.teams import NamedToken, Team, owner_of
 from weightline.records.versions import Version
@@ -71,6 +71,14 @@ class Finding(Data):
 
 
 FIND = Call("find_version", Search, Finding, from_guests=True)
+
+
+def ruled_by_others(sites: Sites, lists: Iterable[Lasting]) -> Iterator[tuple[str, Ruling]]:
+    """The rulings in those lists that are of this fleet's other sites."""
+    members = {(site.fleet, site.name, site.tenure) for site in sites.others().values()}
+    for each in lists:
+        if any(s.own and (s.fleet, s.name, s.tenure) in members for s in each.sites.values()):
+            yield from each.rulings.items()
 
 
 class SharedNames:
@@ -238,14 +246,8 @@ class SharedNames:
 
     async def _is_listed_as_retired(self, name: str) -> bool:
         """For a site that may have joined since, and that no other has told."""
-        members = {(site.fleet, site.name, site.tenure) for site in self._sites.others().values()}
         with suppress(WeightlineError):
-            knowing = (each for each in (await self._lists()).values() if name in each.rulings)
-            return any(
-                s.own and (s.fleet, s.name, s.tenure) in members
-                for each in knowing
-                for s in each.sites.values()
-            )
+            return name in dict(ruled_by_others(self._sites, (await self._lists()).values()))
         return False
 
     async def _find(self, name: str) -> Finding:

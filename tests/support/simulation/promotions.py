@@ -96,6 +96,10 @@ class Promoting(WithMirror):
         """It gets its links back, and saves before a summary or the mirror's mark has told it anything."""
         unheld = layout.StoredCopy("f" * 64, layout.Kind.INLINE, "0" * 28, 1, 1 << 20, "f" * 64)
         self.mirror.objects[unheld.key] = b"x"  # An old upload, whose version only the absent site knows.
+        promotions = [each.core.promotion for each in promoter.controllers]
+        await self._until(
+            lambda: any(p._seat in p._behind() for p in promotions) and "a promoter stays behind"
+        )
         await promoter.insist(lambda _: self.save(promoter, "swept:1", b"swept"))
         self.stories["swept:1"].may_be.update(["retired", "purged", "forced"])
         for call in (versions.retire_version, versions.purge_version):

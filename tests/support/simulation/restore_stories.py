@@ -6,7 +6,7 @@ from collections.abc import Awaitable
 import pytest
 
 from tests.support.simulation import fleet_stories
-from tests.support.simulation.asking_stories import _ask, _save, _sites, _states, _stop
+from tests.support.simulation.asking_stories import _ask, _delay, _read, _save, _sites, _states, _stop
 from tests.support.simulation.fleet_stories import Story, _cause_of, _lose_everything, _view
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.names import SharedNames
@@ -18,6 +18,7 @@ from weightline.records.machines import Duty
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import TokenBody, hash_of
 from weightline.records.views import StartsBody, StopBody
+from weightline.sites import shares
 
 STORIES: dict[str, Story] = {}
 
@@ -295,3 +296,51 @@ async def nor_does_a_guest_that_was_made_with_an_origin_of_its_own(world: Shared
 @story
 async def nor_does_one_whose_controllers_had_begun_a_new_catalog(world: SharedNames) -> None:
     await _restore_guest_from_before_its_join(world, has_origin=False, begins_anew=True)
+
+
+@story
+async def nor_does_one_on_folders_from_before_its_join_even_after_a_restore(world: SharedNames) -> None:
+    async def is_accepted() -> bool:
+        return bool(await guest.call(lambda api: api.principals.look_up("ci")))
+
+    await _sites(world, "a")
+    await (guest := SimulatedSite("g", world.fleet, has_origin=False)).open()
+    await guest.call(lambda api: tokens.make_token(api, TokenBody("ci", "admin", sha256=hash_of("ci")), None))
+    await asyncio.sleep(2)
+    catalog = guest.disks.snapshot()
+    lists = {path: path.read_bytes() for path in guest.folder.glob("*/lasting.json")}
+    await world.fleet.join(guest, await world.fleet.invite("a", "g", guest=True))
+    assert await is_accepted()
+    backup = await guest.back_up()
+    await guest.insist(lambda core: tokens.revoke_token(guest.api_of(core), "ci", None))
+    world.fleet.cut("a")
+    guest.kill()
+    guest.disks.begin_with(catalog)
+    for path, content in lists.items():
+        path.write_bytes(content)
+    for controller in guest.controllers:
+        controller.boot()
+    await asyncio.sleep(30)
+    assert await _cause_of(is_accepted()) == "recovering_tokens"
+    await guest.restore(backup)
+    await asyncio.sleep(30)
+    assert await _cause_of(is_accepted()) == "recovering_tokens"
+    world.fleet.heal()
+    await asyncio.sleep(40)
+    assert not await is_accepted()
+
+
+@story
+async def a_read_that_waits_for_another_site_shows_no_dead_server_as_well(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    here, there = await _ask(a, 1, "a"), await _ask(a, 1, "b")
+    assert await _states(a, here + there) == ["running"] * 2
+    _delay(b, shares.LOOK, 1.2)
+    await a.lose_power(12)
+    reads = []
+    for _ in range(200):
+        reads.append(asyncio.create_task(_read(a, here + there)))
+        await asyncio.sleep(0.05)
+    pages = [each for each in await asyncio.gather(*reads, return_exceptions=True) if isinstance(each, list)]
+    assert len(pages) > 50
+    assert all(page[0].reason for page in pages)

@@ -1,11 +1,14 @@
 """Single orders of damage to the origin and its mirror."""
 
 import asyncio
+import re
 import tempfile
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from datetime import datetime
 from hashlib import sha256
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from msgspec import msgpack
@@ -13,15 +16,20 @@ from msgspec import msgpack
 from tests.support.simulation.clusters import simulate_surroundings
 from tests.support.simulation.fleet_stories import _view
 from tests.support.simulation.fleets import SimulatedSite
-from tests.support.simulation.mirrors import REGION, WithMirror
-from tests.support.simulation.purge_stories import _purge, _save
+from tests.support.simulation.mirrors import REGION, URL, WithMirror
+from tests.support.simulation.purge_stories import _cluster, _purge, _save
 from tests.support.simulation.storage import MemoryStore
 from tests.support.simulation.world import play
 from weightline.common.chunks import digest_of, hash_chunks
 from weightline.controller.api import mirrors, versions
-from weightline.controller.leader import scrub
+from weightline.controller.leader import scrub, upkeep
+from weightline.controller.submitter import Submitter
 from weightline.origin import layout
-from weightline.records.reasons import WeightlineError
+from weightline.records.catalog import AWAITING_FACTS
+from weightline.records.commands import CreateStarts, HearRulings, SetTeam
+from weightline.records.mirrors import MirrorBody
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.starts import StartSpec
 from weightline.records.views import FileView, VersionBody
 
 Story = Callable[[WithMirror, SimulatedSite], Awaitable[None]]
@@ -137,8 +145,8 @@ async def a_purge_reaches_a_late_mirror_after_the_origin_was_emptied(
     assert not _copies(world.mirror)
 
 
-async def _promote(site: SimulatedSite) -> None:
-    await site.call(lambda api: mirrors.promote_mirror(api, "mirror", versions.ForceQuery()))
+async def _promote(site: SimulatedSite, force: bool = False) -> None:
+    await site.call(lambda api: mirrors.promote_mirror(api, "mirror", versions.ForceQuery(force)))
 
 
 @story
@@ -222,3 +230,213 @@ async def a_save_just_after_a_promotion_is_told_to_wait(world: WithMirror, a: Si
     await _promote(a)
     with pytest.raises(WeightlineError, match="nothing can be saved until it has"), promotion.one_origin():
         pass
+
+
+async def _retire(site: SimulatedSite, name: str) -> None:
+    await site.call(lambda api: versions.retire_version(api, name, versions.ForceQuery(), None))
+
+
+async def _restore_on_new_hosts(site: SimulatedSite, backup: bytes) -> None:
+    site.lose_disks(site.controllers)
+    await asyncio.sleep(1)
+    await site.restore(backup)
+
+
+async def _why_it_does_not_start(site: SimulatedSite, name: str) -> str:
+    try:
+        (start,) = (await site.command(CreateStarts(layout.new_id(), StartSpec(name, 1), 1))).starts
+    except WeightlineError as error:
+        return error.reason.cause or error.reason.code
+    return start.reason.cause or start.reason.code
+
+
+async def _promote_and_retire(world: WithMirror, a: SimulatedSite) -> bytes:
+    """Returns a backup from before both. The old origin is then back, and the new one away."""
+    await _save_in_both(world, a)
+    backup, world.store.is_away = await a.back_up(), True
+    await _promote(a)
+    await asyncio.sleep(10)
+    await _retire(a, "m:1")
+    world.store.is_away, world.mirror.is_away = False, True
+    return backup
+
+
+async def _waits_for_the_new_origin(world: WithMirror, site: SimulatedSite) -> None:
+    await asyncio.sleep(30)
+    assert await _why_it_does_not_start(site, "m:1") == AWAITING_FACTS.cause
+    world.mirror.is_away = False
+    await asyncio.sleep(30)
+    assert site.is_whole and await _why_it_does_not_start(site, "m:1") == Code.VERSION_RETIRED
+
+
+@story
+async def a_restore_beside_the_old_origin_starts_nothing_retired(world: WithMirror, a: SimulatedSite) -> None:
+    await _restore_on_new_hosts(a, await _promote_and_retire(world, a))
+    await _waits_for_the_new_origin(world, a)
+
+
+@story
+async def nor_does_a_takeover_beside_the_old_origin(world: WithMirror, a: SimulatedSite) -> None:
+    backup = await _promote_and_retire(world, a)
+    a.kill()
+    await (heir := await _cluster(world, "heir")).restore(backup, take_over=True)
+    await _waits_for_the_new_origin(world, heir)
+
+
+@story
+async def a_refused_restore_follows_no_strangers_promotion(world: WithMirror, a: SimulatedSite) -> None:
+    await _save(world, neighbour := await _cluster(world, "neighbour"), "n:1")
+    backup = await _promote_and_retire(world, a)
+    world.mirror.is_away = False
+    with pytest.raises(WeightlineError, match="another cluster"):
+        await neighbour.restore(backup)
+    await asyncio.sleep(10)
+    assert not any(each.core.origin.promoted for each in neighbour.controllers)
+
+
+@story
+async def a_mirror_has_a_retirement_once_that_is_acknowledged(world: WithMirror, a: SimulatedSite) -> None:
+    await _save_in_both(world, a)
+    backup, world.mirror.delay_s = await a.back_up(), lambda: 0.1
+    await _retire(a, "m:1")
+    world.store.is_away = True
+    await _restore_on_new_hosts(a, backup)
+    await _promote(a, force=True)
+    await asyncio.sleep(30)
+    assert a.is_whole and a.state.versions["m:1"].retired
+
+
+@story
+async def a_restored_catalog_says_what_a_promotion_may_undo(world: WithMirror, a: SimulatedSite) -> None:
+    await _save_in_both(world, a)
+    backup, world.mirror.is_away = await a.back_up(), True
+    await asyncio.sleep(5)
+    retired_at = a.leader.core.now()
+    await _retire(a, "m:1")
+    world.store.is_away = True
+    await _restore_on_new_hosts(a, backup)
+    await a.submit(SetTeam("later", 1))  # The restored catalog's list is newer, but knows less.
+    world.mirror.is_away = False
+    await asyncio.sleep(20)
+    with pytest.raises(WeightlineError, match="retired, purged or revoked after") as refusal:
+        await _promote(a)
+    since = datetime.fromisoformat(re.findall(r"after (\S+)", str(refusal.value))[0])
+    assert retired_at - 60 < since.timestamp() <= retired_at
+
+
+@story
+async def a_restore_on_an_emptied_origin_learns_from_the_mirror(world: WithMirror, a: SimulatedSite) -> None:
+    await _save_in_both(world, a)
+    backup = await a.back_up()
+    await _save(world, a, "later:1")
+    await _retire(a, "m:1")
+    await asyncio.sleep(30)
+    a.kill()
+    world.store.objects.clear()
+    await _restore_on_new_hosts(a, backup)
+    assert await _why_it_does_not_start(a, "m:1") == Code.VERSION_RETIRED
+    await asyncio.sleep(60)
+    assert (await _view(a, "later:1")).mirrored
+
+
+@story
+async def a_backup_from_before_the_mirror_can_promote_it(world: WithMirror, a: SimulatedSite) -> None:
+    await _save(world, a, "early:1")
+    backup = await a.back_up()
+    await _save_in_both(world, a)
+    await _retire(a, "early:1")
+    world.store.is_away = True
+    await _restore_on_new_hosts(a, backup)
+    await world._add_mirror(a)
+    await _promote(a, force=True)
+    await asyncio.sleep(30)
+    assert a.is_whole and a.state.versions["early:1"].retired and not a.state.versions["m:1"].retired
+
+
+async def _is_not_ready_once_emptied(world: WithMirror, site: SimulatedSite) -> None:
+    async def states() -> list[str]:
+        return [each.state for each in await site.call(lambda api: api.core.mirrors.views())]
+
+    world.store.is_away, world.mirror.delay_s = True, lambda: 0.002
+    await asyncio.sleep(30)
+    assert await states() == ["ready"]
+    world.mirror.objects.clear()
+    await asyncio.sleep(60)
+    assert await states() == ["filling"]
+
+
+@story
+async def an_emptied_mirror_is_noticed_while_the_origin_is_away(world: WithMirror, a: SimulatedSite) -> None:
+    await _save_in_both(world, a)
+    await _is_not_ready_once_emptied(world, a)
+
+
+@story
+async def so_is_one_that_had_only_other_sites_versions(world: WithMirror, a: SimulatedSite) -> None:
+    b = await world.fleet.add("b", REGION, machines=0, invited_by="a")
+    await _save_in_both(world, b)
+    await _is_not_ready_once_emptied(world, b)
+
+
+@story
+async def a_promotion_looks_at_every_version_however_long_it_takes(
+    world: WithMirror, a: SimulatedSite
+) -> None:
+    await _save_in_both(world, a)
+    world.store.is_away, world.mirror.delay_s = True, lambda: 1.9
+    world.mirror.objects.pop(*_copies(world.mirror))
+    with patch.object(scrub, "SAMPLES", 0), pytest.raises(WeightlineError, match="lacks 1 versions"):
+        await _promote(a)
+
+
+@story
+async def a_mirror_that_the_provider_fills_is_promoted(world: WithMirror, a: SimulatedSite) -> None:
+    async def add(replicated: bool) -> None:
+        body = MirrorBody(URL, {"checks_itself": "false"}, replicated=replicated)
+        await a.call(lambda api: mirrors.add_mirror(api, "mirror", body, None))
+
+    async def replicate() -> None:
+        world.mirror.objects |= world.store.objects
+        await asyncio.sleep(2 * upkeep.BACK_OFF_S[1])
+
+    world._upload = super(WithMirror, world)._upload  # Publishers leave it alone.
+    await add(replicated=True)
+    for name in ("m:1", "purged:1"):
+        await _save(world, a, name)
+    await asyncio.sleep(30)
+    assert not _copies(world.mirror) and not (await _view(a, "m:1")).mirrored
+    await replicate()
+    assert len(_copies(world.mirror)) == 2 and (await _view(a, "m:1")).mirrored
+    await _purge(a, "purged:1")
+    await replicate()
+    assert len(_copies(world.mirror)) == 1
+    world.store.is_away = True
+    with pytest.raises(WeightlineError, match="end the provider's replication"):
+        await _promote(a)
+    await add(replicated=False)
+    await _promote(a)
+    world.store = world.mirror
+    await asyncio.sleep(10)
+    await _save(world, a, "new:1")
+    assert a.state.versions["purged:1"].purged and not (await _view(a, "m:1")).origin_broken
+
+
+@story
+async def a_restore_finishes_no_import_of_a_retired_version(world: WithMirror, a: SimulatedSite) -> None:
+    """A site that has just joined leaves its note at the origin before it asks what is retired."""
+    await world.fleet.add("b", REGION, machines=0, invited_by="a")
+    await _save(world, a, "m:1")
+    await _retire(a, "m:1")
+    submit = Submitter.submit
+
+    def deaf(self, command, *more, **named):
+        return submit(self, HearRulings(()) if type(command) is HearRulings else command, *more, **named)
+
+    with patch.object(Submitter, "submit", deaf):
+        late = await world.fleet.add("late", REGION, machines=0, invited_by="a")
+        world.fleet.cut("late", origin=False)
+    assert "m:1" not in late.state.rulings
+    backup = await late.back_up()
+    await late.call(lambda api: api.core.origin.note_saved("m:1", api.core.catalog.cluster))
+    await _restore_on_new_hosts(late, backup)
+    assert late.state.versions["m:1"].retired

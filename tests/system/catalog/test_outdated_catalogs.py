@@ -93,7 +93,6 @@ def test_a_guest_of_one_controller_opens_alone_and_does_not_grow() -> None:
         assert "cannot gain" in refusal(cluster, "catalog", "add", cluster.host("c1"), "--dir", cluster.setup)
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a guest has no origin to ask")
 def test_a_guest_that_0_8_0_grew_does_not_open_alone_on_a_folder_from_before(tmp_path: Path) -> None:
     with real_cluster(1, build("0.8.0", tmp_path), ["--guest"]) as cluster, client_of(cluster, "c0") as c0:
         home, snapshot = cluster.root / "c0", cluster.root / "snapshot"
@@ -110,6 +109,10 @@ def test_a_guest_that_0_8_0_grew_does_not_open_alone_on_a_folder_from_before(tmp
         eventually(lambda: "accept-loss" in notices(c0) or is_open(c0))
         if is_open(c0):
             pytest.fail("it answers from its old catalog")
+        c0.accept_loss(["c0"])
+        cluster.stop("c0")
+        cluster.start("controller", "c0")
+        eventually(lambda: is_open(c0))
 
 
 def test_a_controller_does_not_open_on_a_folder_from_before_a_restore() -> None:

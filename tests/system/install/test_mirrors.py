@@ -11,7 +11,7 @@ import pytest
 
 from tests.support.clusters.local import eventually, write_model
 from tests.support.clusters.real import RealCluster, real_cluster
-from tests.support.clusters.restoring import publish
+from tests.support.clusters.restoring import publish, refusal
 from tests.support.origin.seaweed import s3_server
 from weightline.records.reasons import WeightlineError
 
@@ -89,7 +89,9 @@ def test_a_cluster_that_loses_its_bucket_and_its_catalog_goes_on_from_its_own_mi
 
             real.run("catalog", "backup", tmp_path / "file", "--stored", eventually(oldest))
             real.run("catalog", "restore", tmp_path / "file")
-            real.run("mirror", "promote", "mirror")
+            why = refusal(real, "mirror", "promote", "mirror")
+            assert "the catalog was lost too" in why and "lacks" not in why
+            real.run("mirror", "promote", "mirror", "--force")
             publish(real, "new:1")
             real.await_ready("m0")
             assert [each.version for each in client.versions() if each.retired] == ["retired:1"]

@@ -2,11 +2,9 @@
 
 from collections.abc import Iterable, Mapping
 
-from weightline.client.calls.base import Caller, names_in, segment
+from weightline.client.calls.base import LONG_CALL_S, Caller, names_in, segment
 from weightline.records.mirrors import FIRST_NAME, MirrorBody, MirrorView
 from weightline.records.views import Page
-
-_CHECKS_S = 30.0
 
 
 class MirrorCalls(Caller):
@@ -37,4 +35,4 @@ class MirrorCalls(Caller):
     def promote_mirror(self, name: str, *, force: bool = False) -> MirrorView:
         """Makes a mirror the origin, which must be gone. With `force`, even if it lacks some versions."""
         path = f"/v1/mirrors/{segment(name)}/promote" + ("?force=true" if force else "")
-        return self.call("POST", path, MirrorView, timeout_s=_CHECKS_S, hedge_s=_CHECKS_S)
+        return self.call("POST", path, MirrorView, timeout_s=LONG_CALL_S, hedge_s=LONG_CALL_S)

@@ -63,6 +63,11 @@ class Principals:
                 "the catalog was restored, and has yet to learn from the origin which tokens are revoked"
             )
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "recovering_tokens")
+        if token and self._core.recovery.may_have_forgotten_its_fleet:
+            message = (
+                "a guest takes named tokens only once it has joined, since its folders may be old copies"
+            )
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "recovering_tokens")
         return token
 
     def team_of(self, request: web.Request) -> str:

@@ -61,8 +61,7 @@ class Scrub:
             return False
         sha256 = core.sites.home.rng.choice(files)
         for store in core.origin.every:
-            if store.id in (known.whole_in if known else (ORIGIN,)):
-                self._upkeep.require_present(store)
+            if store.id in (known.whole_in if known else (ORIGIN,)) and not self._upkeep.is_away(store):
                 copies = (await store.copies.find([sha256]))[sha256]
                 # A bucket's rule may take large objects and leave their records. A mark counts only beside
                 # a mirror, which mends it, since the audit may have found a marked copy right.

@@ -229,7 +229,7 @@ class Upkeep:
 
     async def _look_at_due(self) -> None:
         state, stores = self._catalog.state, self._stores
-        present = [each.id for each in stores.every if not self._is_away(each)]
+        present = [each.id for each in stores.every if not self.is_away(each)]
         if (
             occasion := (self._core.sites.home.term, present, self._mirrors.site_in_charge(()))
         ) != self._surveyed:
@@ -316,7 +316,7 @@ class Upkeep:
     async def _copy_to(self, store: Origin, claim: Claim) -> bool:
         name, present = (
             claim.manifest.version,
-            [each for each in self._stores.every if not self._is_away(each)],
+            [each for each in self._stores.every if not self.is_away(each)],
         )
         # An origin that was emptied or set back has lost its own marks.
         for other in (each for each in present if each is not store):
@@ -378,6 +378,10 @@ class Upkeep:
             return Claim.of(await with_files(self._catalog, version))
         if name in state.taken and (claim := (await self._stores.settled_claim(name, state.taken[name]))[0]):
             return claim
+        if known := state.stored.get(name):
+            present = [each for each in self._stores.mirrors if not each.is_away]
+            emptied = [each.id for each in present if not await each.claim_of(name)]
+            await self._record(replace(known, whole_in=tuple(e for e in known.whole_in if e not in emptied)))
         raise WeightlineError(Code.UNKNOWN_VERSION, f"no store that answers has a record of {name}")
 
     async def _record(self, stored: Stored) -> Stored:
@@ -424,9 +428,9 @@ class Upkeep:
         uses = await self._file_users.of({file.sha256 for file in manifest.files})
         await store.clear(manifest, {file.sha256 for version, file in uses if version != manifest.version})
 
-    def _is_away(self, store: Origin) -> bool:
+    def is_away(self, store: Origin) -> bool:
         return store.is_away if isinstance(store, MirrorStore) else self._core.origin_probe.has_failed
 
     def require_present(self, store: Origin) -> None:
-        if self._is_away(store):
+        if self.is_away(store):
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{store.bucket.access.url} does not answer")
