@@ -27,6 +27,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [attachments](attachments.md) | Records for 10,000 adapters, handing them over in a roll, and what routers are told | |
 | [groups](groups.md) | What stands for a replica of several machines, and how one is replaced | |
 | [reloading-rolls](reloading-rolls.md) | Rolls that keep their processes, and the time from a publish until all serve it | |
+| [shared-caches](shared-caches.md) | Giving a compile cache to later replicas without a roll | |
+| [existing-programs](existing-programs.md) | A Hugging Face cache for servers and Pods, claims on PersistentVolumes, and `pull` | |
 | [inherited-caches](inherited-caches.md) | Compile caches that outlive a release but no rollback | |
 | [parts](parts.md) | A part as a derived version, and trees for the files that ranks share | |
 | [rebuilding](rebuilding.md) | A delta as a derived copy, and machines that rebuild as holders | |

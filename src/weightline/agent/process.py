@@ -19,6 +19,7 @@ from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.agent.launcher.processes import has_servers
 from weightline.agent.launcher.runtimes import RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
+from weightline.agent.launcher.shared_caches import SharedCaches
 from weightline.agent.passages import Passages
 from weightline.agent.pods.service import PodService
 from weightline.agent.store import directory
@@ -144,6 +145,7 @@ class Agent:
             home, None if config.import_dirs else config.link_bytes_per_s or float("inf"), config.memory_dir
         )
         self._storage = Storage(config, disk, self._transfers, tasks, self._emit)
+        reader = self._transfers.context.origin_reader
         self._servers = Servers(
             config,
             root,
@@ -153,6 +155,7 @@ class Agent:
             self._emit,
             self._state.holdings.teams,
             self._state.holdings.hub_entries,
+            SharedCaches(self._state.holdings.shared_cache, reader.origin, reader.submit, config.cache_bytes),
         )
         self._pods = PodService(root, self._state, tasks, self._emit, config.memory_dir)
         remembered = self._known.addresses or directory.known_controllers(root)
@@ -343,6 +346,8 @@ class Agent:
                 self._link.send(messages.Answer(message.id, identities=self._state.store.identities(version)))
             case messages.Question(ask=messages.ReadFile() as wanted):
                 self._tasks.create_task(self._send_file(message.id, wanted))
+            case messages.Question(ask=messages.ReadCache() as part):
+                self._tasks.create_task(self._send_cache(message.id, part))
             case messages.Question(ask=messages.ReadMetrics()):
                 self._link.send(messages.Answer(message.id, metrics.render(self._samples()).decode()))
             case messages.Question(ask=messages.ReadLogs() as ask):
@@ -392,6 +397,14 @@ class Agent:
             with suppress(OSError):
                 data = await in_thread("mending", read)
         self._link.send(messages.Answer(question, data=data))
+
+    async def _send_cache(self, question: int, ask: messages.ReadCache) -> None:
+        try:
+            answer = messages.Answer(question, data=await self._servers.read_cache(ask.start_id, ask.spans))
+        except (WeightlineError, OSError, ValueError) as error:
+            reason = Reason(Code.CONFLICT, f"cannot share the cache of {ask.start_id}: {error}")
+            answer = messages.Answer(question, refusal=reason)
+        self._link.send(answer)
 
     async def _send_logs(self, question: int, ask: messages.ReadLogs) -> None:
         if self._servers.logs.knows(ask.start_id):

@@ -26,7 +26,7 @@ COMMANDS = {
     "Servers": {
         "starts": "start stop starts explain logs",
         "estimates": "estimate",
-        "deployments": "scale promote rollback deployments releases",
+        "deployments": "scale promote rollback deployments releases share-cache",
         "fleet_file": "apply export",
         "attachments": "attach detach attachments endpoints",
         "bridge": "bridge",

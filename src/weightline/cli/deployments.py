@@ -147,6 +147,18 @@ def rollback(
     _show_change(client, client.rollback(name), wait, json)
 
 
+def share_cache(name: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+    """Publish a replica's compile cache, and give it to the deployment's later replicas. None restarts.
+
+    Args:
+        name: The deployment.
+    """
+    shared = Client.from_file(cluster).share_cache(name)
+    if json:
+        return print_json(shared)
+    return print(f"Later replicas of {name} on {shared.version} begin with {shared.shared_cache}.")
+
+
 def releases(name: str, /, *, cluster: ClusterOption = None, json: JsonOption = False) -> None:
     """List a deployment's recent releases, newest first.
 

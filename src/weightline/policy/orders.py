@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 from itertools import islice
 
 from weightline.policy.footprint import BLOCK_BYTES
+from weightline.policy.shared_caches import cache_for
 from weightline.policy.state import CatalogState, Transition
 from weightline.records.attachments import Attachment
 from weightline.records.commands import AdoptServers
@@ -62,6 +63,7 @@ def orders_for(
         custody,
         attachments=attachments,
         bases=bases,
+        shared_caches={s.name: cache for s in starts if s.deployment and (cache := cache_for(state, s))},
         hub_sources={
             each.name: source for each in saved if each.published_from and (source := each.hub_source)
         },

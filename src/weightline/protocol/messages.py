@@ -14,6 +14,7 @@ from weightline.records.plans import Peer
 from weightline.records.proofs import Turn
 from weightline.records.reasons import Reason
 from weightline.records.reports import Report
+from weightline.records.shared_caches import Span
 from weightline.records.starts import Owner, StartSpec
 
 HEARTBEAT_S = 0.5
@@ -137,7 +138,14 @@ class ReadFile(Data, tag=True):
     length: int
 
 
-Query = ReadFile | ReadLogs | ReadMetrics | VerifyCopies | CallGateway | IdentifyCopies
+class ReadCache(Data, tag=True):
+    """Those bytes of a server's cache, or else its `CacheListing`. Only an agent of level 5 may be asked."""
+
+    start_id: str
+    spans: tuple[Span, ...]
+
+
+Query = ReadCache | ReadFile | ReadLogs | ReadMetrics | VerifyCopies | CallGateway | IdentifyCopies
 
 
 class Question(Data, tag="question"):

@@ -18,6 +18,7 @@ from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
 from weightline.records.retention import Retention
 from weightline.records.rulings import Fact, Ruling
+from weightline.records.shared_caches import SharedCache
 from weightline.records.sites import Bench, Invitation, Site
 from weightline.records.starts import RefusedCall, Start, StartSpec
 from weightline.records.teams import NamedToken
@@ -202,6 +203,13 @@ class ChangeDeployment(Data, tag=True):
 class DeleteDeployment(Data, tag=True):
     name: str
     if_match: tuple[str, ...] | None = None
+
+
+class ShareCache(Data, tag=True):
+    """It needs format 5."""
+
+    name: str
+    cache: SharedCache
 
 
 class RecallDeployments(Data, tag=True):
@@ -483,6 +491,7 @@ Command = (
     | SetDeployment
     | ChangeDeployment
     | DeleteDeployment
+    | ShareCache
     | RecallDeployments
     | Attach
     | Detach

@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 
 from weightline.records.base import Data, Stamp
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.shared_caches import SharedCache
 from weightline.records.starts import StartSpec
 
 T = TypeVar("T")
@@ -189,6 +190,8 @@ class Deployment(Wish, tag="deployment"):
     """A machine's wish has replaced other settings that the backup had."""
     stale: bool = False
     """A lasting fact or a running replica shows that the backup's release is out of date."""
+    shared_cache: SharedCache | None = None
+    """It is no part of the wish, since its loss costs only time. It needs format 5."""
 
     @property
     def desired(self) -> Desired:

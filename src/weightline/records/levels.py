@@ -17,6 +17,8 @@ RESTART_LEVEL = 5
 """That of 0.9.0, which brought `scale --restart`."""
 SOLE_GUESTS_LEVEL = 5
 """That of 0.9.0, from which a guest of one controller cannot grow."""
+SHARED_CACHES_LEVEL = 5
+"""That of 0.9.0, which brought `share-cache`."""
 LEAST_LEVEL = 4
 """That of 0.8.0, the oldest release that may run beside this one. A lower format is raised to it."""
 

@@ -9,6 +9,7 @@ from weightline.records.leases import Lease
 from weightline.records.loads import Wanted
 from weightline.records.machines import Machine
 from weightline.records.reasons import Reason
+from weightline.records.shared_caches import SharedCache
 from weightline.records.starts import Start
 
 
@@ -39,6 +40,8 @@ class Orders(Data, tag="orders"):
     """Those of the starts. Their servers share no cache with others."""
     hub_sources: dict[str, str] = {}
     """The `hub_source` of each version of the starts and their loads that has one."""
+    shared_caches: dict[str, SharedCache] = {}
+    """By the id of a start that has yet to run."""
 
     def wanted_by(self, start: Start) -> tuple[Wanted, ...]:
         """Every load of its server."""

@@ -8,6 +8,7 @@ from weightline.records.base import OpenEnum
 from weightline.records.deadlines import MAX_WITHIN_S
 from weightline.records.limits import MAX_FILES, MAX_GPUS, MAX_PAGE_ITEMS, MAX_PLACES, MAX_REPLICAS
 from weightline.records.reasons import Reason
+from weightline.records.shared_caches import MOST_SPANS, Span
 from weightline.records.starts import MAX_MEMBERS, CopySource, Delay, Owner, State
 
 Item = TypeVar("Item")
@@ -257,6 +258,32 @@ class Logs(View):
     id: str
     machine: str
     text: str
+
+
+class CacheListing(View):
+    """The regular files of a server's cache."""
+
+    seal: str
+    """It changes with any write to them."""
+    files: dict[str, int]
+    """The size of each path."""
+
+
+class CacheReadBody(Body):
+    spans: Annotated[tuple[Span, ...], Meta(min_length=1, max_length=MOST_SPANS)]
+
+
+class CacheBytes(View):
+    data: bytes
+
+
+class SharedCacheBody(Body):
+    version: Name
+    """It must belong to the deployment's own team, or like the deployment to none."""
+    made_for: Name
+    """The version whose replicas get it."""
+    runtime: Name | None = None
+    """Their runtime, as the deployment gives it."""
 
 
 class FileView(View):
@@ -587,6 +614,8 @@ class DeploymentView(View):
     """How often a standby has taken the place of a new replica."""
     saved_s: float = 0.0
     """The time that those standbys had already spent on starting, in all."""
+    shared_cache: str | None = None
+    """The version that `share-cache` last gave it. Only replicas like the one that made it begin with it."""
 
 
 class ReleaseView(View):

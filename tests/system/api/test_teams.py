@@ -33,14 +33,21 @@ NAMING_NOTHING = {
     *("restart", "keep_labels", "published_from", "published_by"),
     # What only a deployment's reply has is ignored when that is put back.
     *{*DeploymentView.__struct_encode_fields__} - {*DeploymentBody.__struct_encode_fields__, "name"},
+    *("spans", "made_for"),  # The second is only compared with the version of the deployment's own starts.
     "focus",  # Like a search, it finds nothing of another team's.
     *("mirrored", "progress", "keep_if_damaged"),
 }
 UNLOGGED = {
     *("create_starts", "stop_start", "stop_starts", "steer_pods", "describe_nodes"),
-    *("look_up_starts", "look_up_pods", "estimate_starts", "confirm_copies"),
+    *("look_up_starts", "look_up_pods", "estimate_starts", "read_cache", "confirm_copies"),
 }
-FILLERS = {"replicas": 1, "copies": 0, "last": 9, "files": [{"path": "a", "bytes": 1, "sha256": "0" * 64}]}
+FILLERS = {
+    "spans": [{"path": "a", "offset": 0, "length": 1}],
+    "replicas": 1,
+    "copies": 0,
+    "last": 9,
+    "files": [{"path": "a", "bytes": 1, "sha256": "0" * 64}],
+}
 
 
 def arguments_of(route: Route) -> Iterator[tuple[str, str, bool]]:

@@ -6,11 +6,12 @@ these functions block.
 
 import os
 import stat
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from hashlib import sha256
 from pathlib import Path
 
 from weightline.agent import trees
+from weightline.records.shared_caches import Span
 
 SEALED, OPENED = ENDINGS = "~sealed", "~opened"
 """The second name says that a server has begun on the folder since, and may never have become ready."""
@@ -65,3 +66,20 @@ def remove(folder: str) -> None:
 
 def _entries(folder: str) -> list[tuple[str, os.stat_result]]:
     return [*trees.walk(folder, excused=lambda *_: True)] if os.path.isdir(folder) else []
+
+
+def sizes(folder: str) -> dict[str, int]:
+    """Of the regular files that a version could have."""
+    files = (entry for entry in _entries(folder) if stat.S_ISREG(entry[1].st_mode) and entry[0].isprintable())
+    return dict(sorted((path, status.st_size) for path, status in files))
+
+
+def read_span(folder: str, span: Span) -> bytes:
+    """Raises OSError. It follows no link, which a server could lead to the agent's secrets."""
+    with ExitStack() as closing:
+        opened = None
+        for name in (folder, *span.path.split("/")):
+            flags = os.O_NOFOLLOW | os.O_NONBLOCK
+            closing.callback(os.close, opened := os.open(name if name != ".." else "", flags, dir_fd=opened))
+        assert opened is not None
+        return os.pread(opened, span.length, span.offset)

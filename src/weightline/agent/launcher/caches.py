@@ -62,6 +62,8 @@ class Caches:
 
     def __init__(self, root: Path, cap_bytes: int) -> None:
         self.root = root
+        self.incoming = root / "incoming"
+        """For shared caches on their way. An agent empties it as it starts."""
         self._cap_bytes = cap_bytes
         self._uses: defaultdict[str, _Use] = defaultdict(_Use)
         self._disinherited: set[str] = set()
@@ -88,12 +90,25 @@ class Caches:
                 folder = next(name for name in names if name not in found)
                 self._uses[folder] = _Use(is_vouched_for=True)
                 older = await in_thread("cache", _succession, ancestor) if ancestor else []
-                has_failed = any(_succeeds(each, first) for each in self._disinherited)
-                if not has_failed and (source := await self._first_fit(older, version)):
+                if not self._has_failed_on(first) and (source := await self._first_fit(older, version)):
                     await in_thread("cache", self._inherit, Path(source), Path(folder))
             self.hold(start_id, folder, False)
             await in_thread("cache", self._prepare, Path(folder), contents and Path(contents))
             return folder
+
+    async def is_unmade(self, first: str) -> bool:
+        """Whether no server has run on it, and none has failed on one that was made before."""
+        found = await in_thread("cache", _succession, first)
+        return not (found or self._has_failed_on(first))
+
+    async def seal_to_share(self, folder: str) -> str | None:
+        """Its seal, if it is whole now and no other release has been loaded on it."""
+        await self.seal(folder)
+        async with self._turn:
+            use = self._uses[folder]
+            return (
+                use.seal if not (use.reloads or use.is_doubted) and await self._is_as_sealed(folder) else None
+            )
 
     def hold(self, start_id: str, folder: str, has_been_ready: bool) -> None:
         self._uses[folder].servers[start_id] = has_been_ready
@@ -155,6 +170,9 @@ class Caches:
                         found.add((runtime, version_in(folder.name.partition(_FILLED_FROM)[0])))
         found |= {(runtime, model_of(version)) for runtime, version in found if runtime in inheriting}
         return tuple(sorted(found))
+
+    def _has_failed_on(self, first: str) -> bool:
+        return any(_succeeds(each, first) for each in self._disinherited)
 
     @staticmethod
     def _is_at_rest(use: _Use) -> bool:

@@ -3,29 +3,43 @@
 import asyncio
 import logging
 import os
+import shutil
 from collections.abc import Callable, Iterable
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 
+from msgspec import msgpack
+
+from weightline.agent.launcher import cache_seals
 from weightline.agent.launcher.caches import Caches
 from weightline.agent.launcher.keeper_record import Notes
 from weightline.agent.launcher.launch_specs import Launched, mount_of
 from weightline.agent.launcher.runtimes import BUILT_IN, Runtime, RuntimesWatcher
 from weightline.agent.launcher.server_loads import ServerLoads
+from weightline.agent.launcher.shared_caches import SharedCaches
 from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S
 from weightline.agent.launcher.system_paths import KERNELS
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.shared_caches import Span
 from weightline.records.starts import CACHE, Start
+from weightline.records.views import CacheListing
 
 log = logging.getLogger(__name__)
 
 
 class ServerCaches:
     def __init__(
-        self, caches: Caches, root: Path, watcher: RuntimesWatcher, emit: Callable[[events.Event], None]
+        self,
+        caches: Caches,
+        root: Path,
+        watcher: RuntimesWatcher,
+        emit: Callable[[events.Event], None],
+        shared: SharedCaches | None,
     ) -> None:
+        self._shared = shared
+        shutil.rmtree(caches.incoming, ignore_errors=True)
         self._caches = caches
         self._root = root
         self._watcher = watcher
@@ -94,6 +108,25 @@ class ServerCaches:
         heirs = [name for name, runtime in self._watcher.runtimes.items() if runtime.inherit_cache]
         self._emit(events.CachesFound(await in_thread("cache", self._caches.filled, heirs)))
 
+    async def read(self, folder: str | None, spans: tuple[Span, ...]) -> bytes:
+        """Answers `ReadCache`. Raises WeightlineError or OSError."""
+        if not folder:
+            raise WeightlineError(Code.CONFLICT, "no server of that start runs with a cache folder")
+        if spans:
+            data = await in_thread(
+                "cache-share", lambda: b"".join(cache_seals.read_span(folder, each) for each in spans)
+            )
+            if len(data) == sum(each.length for each in spans):
+                return data
+        elif seal := await self._caches.seal_to_share(folder):
+            if not (files := await in_thread("cache-share", cache_seals.sizes, folder)):
+                raise WeightlineError(Code.CONFLICT, "the server has written nothing to its cache")
+            return msgpack.encode(CacheListing(seal, files))
+        message = (
+            "its cache is not sealed: a server is starting or writing on it, or has failed or reloaded there"
+        )
+        raise WeightlineError(Code.CONFLICT, message)
+
     async def _make(self, start: Start, team: str, name: str, runtime: Runtime, held: ExitStack) -> str:
         filling = start.spec.with_versions.get(CACHE)
         own = self._caches.folder(name, start.spec.version, filling, team)
@@ -101,7 +134,15 @@ class ServerCaches:
         earlier = start.cache_from if runtime.inherit_cache else None
         ancestor = earlier and self._caches.folder(name, earlier, filling, team)
         held.callback(self._caches.release, start.name)
-        return await self._caches.prepare(start.name, own, start.spec.version, ancestor, contents)
+        given = (
+            self._shared.fetched(start.name, own, self._caches, runtime.ready_timeout_s / 4)
+            if self._shared
+            else nullcontext()
+        )
+        async with given as shared:
+            return await self._caches.prepare(
+                start.name, own, start.spec.version, ancestor, contents or shared
+            )
 
 
 def _kernels_in_home() -> tuple[str, ...]:

@@ -30,6 +30,7 @@ from weightline.agent.launcher.runtimes import BUILT_IN, HUB_CACHE, Runtime, Run
 from weightline.agent.launcher.server_caches import ServerCaches
 from weightline.agent.launcher.server_loads import cannot_load
 from weightline.agent.launcher.server_logs import ServerLogs
+from weightline.agent.launcher.shared_caches import SharedCaches
 from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor, clean_up, daemon_not_stopped
 from weightline.common.config import AgentConfig
 from weightline.common.threads import in_thread
@@ -39,6 +40,7 @@ from weightline.records.loads import MAIN, LoadKey
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Meeting
+from weightline.records.shared_caches import Span
 from weightline.records.starts import PIN_RUNTIMES, Start
 from weightline.records.teams import team_of
 
@@ -76,6 +78,7 @@ class Servers:
         emit: Callable[[events.Event], None],
         teams: Callable[[], Container[str]] = tuple,
         hub_entries: Callable[[str], Entries] = lambda _: {},
+        shared_caches: SharedCaches | None = None,
     ) -> None:
         self._teams, self._hub_entries = teams, hub_entries
         self._config = config
@@ -87,7 +90,9 @@ class Servers:
         self.gpus = Gpus(config)
         note = None if config.pods_socket else Path(config.credentials, "own-address")
         self._host = ports.ServerNetwork(config.host, config.listen_peer is not None, note)
-        self._caches = ServerCaches(Caches(builder.caches, config.cache_bytes), root, watcher, emit)
+        self._caches = ServerCaches(
+            Caches(builder.caches, config.cache_bytes), root, watcher, emit, shared_caches
+        )
         self._preparations: dict[str, _Preparation] = {}
         self._head_ports = HeadPorts(config.host)
         self._supervisors: dict[str, Supervisor] = {}
@@ -253,6 +258,10 @@ class Servers:
         elif held := self._serverless.pop(start_id, None):
             held.close()
             self._tasks.create_task(self._end_serverless(start_id, reason or TOLD_TO_STOP))
+
+    async def read_cache(self, start_id: str, spans: tuple[Span, ...]) -> bytes:
+        server = self._supervisors.get(start_id)
+        return await self._caches.read(server.loads.launched.cache_dir if server else None, spans)
 
     def models_folders(self) -> list[str]:
         return [folder for each in self._supervisors.values() if (folder := each.models_folder)]

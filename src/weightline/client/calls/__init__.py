@@ -7,6 +7,7 @@ from pathlib import Path
 from weightline.client.applying import Applying
 from weightline.client.calls.attachments import AttachmentCalls
 from weightline.client.calls.base import AnyPath
+from weightline.client.calls.caches import CacheCalls
 from weightline.client.calls.deployments import DeploymentCalls
 from weightline.client.calls.endpoints import EndpointCalls
 from weightline.client.calls.fleet import FleetCalls
@@ -20,6 +21,7 @@ from weightline.client.fleet_file import SECTIONS, FleetFile, as_text
 
 
 class Client(
+    CacheCalls,
     DeploymentCalls,
     StartCalls,
     VersionCalls,

@@ -26,6 +26,7 @@ OPEN = frozenset(
         *("read_openapi", "list_machines", "get_machine", "list_sites", "make_origin_pass"),
         # These concern only what they name.
         *("get_start", "explain_start", "read_logs", "stop_start"),
+        *("list_cache", "read_cache", "share_cache"),
         *("get_version", "save_version", "warm_version", "retire_version", "purge_version"),
         *("set_retention", "apply_retention", "delete_retention"),
         *("get_deployment", "set_deployment", "change_deployment", "delete_deployment"),

@@ -35,6 +35,7 @@ ACTIONS: dict[str, tuple[str, type | UnionType | None]] = {
     "roll_back": ("rollback", commands.ChangeDeployment),
     "promote": ("promote", commands.ChangeDeployment),
     "delete_deployment": ("delete", commands.DeleteDeployment),
+    "share_cache": ("share-cache", commands.ShareCache),
     "attach_to_deployment": ("attach", commands.Attach),
     "attach_to_start": ("attach", commands.Attach),
     "detach_from_deployment": ("detach", commands.Detach),

@@ -367,6 +367,7 @@ class Renderer:
             priority=spec.priority,
             preemptible=spec.preemptible,
             reload=deployment.reload,
+            shared_cache=deployment.shared_cache.version if deployment.shared_cache else None,
             reloading=sum(start.has_turn and start.state is State.RUNNING for start in starts),
             standby=deployment.standby,
             standing_by=sum(s.standby and s.state is State.RUNNING and s.trouble is None for s in aside),

@@ -17,6 +17,7 @@ from aiohttp.typedefs import Handler
 from weightline.controller.api import (
     access,
     attachments,
+    caches,
     catalog,
     changes,
     cors,
@@ -108,6 +109,7 @@ ROUTES = Routes(
         retention,
         mirrors,
         deployments,
+        caches,
         attachments,
         endpoints,
         fleet,

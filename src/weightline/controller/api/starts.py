@@ -2,7 +2,7 @@
 
 import secrets
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Annotated
 
 from msgspec import UNSET, Meta
@@ -17,7 +17,7 @@ from weightline.controller.api.specs import check_digest, spec_of
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.policy.doubts import UNREPORTED
 from weightline.policy.scheduler.further_versions import notice_of_unused
-from weightline.protocol.messages import ReadLogs
+from weightline.protocol.messages import Answer, Query, ReadLogs
 from weightline.records import views
 from weightline.records.commands import CreateStarts
 from weightline.records.levels import MIRRORS_LEVEL, require_format
@@ -148,11 +148,16 @@ async def read_logs(api: Api, id: str, query: LogsQuery) -> views.Logs:
     if query.rank >= len(start.machines):
         message = f"{id} has no rank {query.rank}; its highest is {len(start.machines) - 1}"
         raise WeightlineError(Code.BAD_REQUEST, message)
-    server = member_id(start.server_id, query.rank) if start.group else start.server_id
-    answer = await api.core.ask(machine := start.machines[query.rank], ReadLogs(server, query.max_bytes))
+    answer = await ask_server(api, start, query.rank, lambda server: ReadLogs(server, query.max_bytes))
+    return views.Logs(id, start.machines[query.rank], answer.text)
+
+
+async def ask_server(api: Api, start: Start, rank: int, about: Callable[[str], Query]) -> Answer:
+    server = member_id(start.server_id, rank) if start.group else start.server_id
+    answer = await api.core.ask(start.machines[rank], about(server))
     if answer.refusal:
         raise WeightlineError.of(answer.refusal)
-    return views.Logs(id, machine, answer.text)
+    return answer
 
 
 async def known_starts(api: Api, ids: Sequence[str], viewer: Viewer = WHOLE_FLEET) -> list[Start]:

@@ -44,6 +44,7 @@ from weightline.records.orders import Orders
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import ENDED_BEFORE_RESTORE, Code, Reason
 from weightline.records.reports import ALIVE, UP, CopyWork, Holding, Phase
+from weightline.records.shared_caches import SharedCache
 from weightline.records.starts import Start, State
 
 PINNING = ALIVE | {Phase.PINNED}
@@ -79,6 +80,9 @@ class Holdings:
 
     def teams(self) -> tuple[str, ...]:
         return self._orders.teams if self._orders else ()
+
+    def shared_cache(self, start_id: str) -> SharedCache | None:
+        return self._orders.shared_caches.get(start_id) if self._orders else None
 
     def hub_entries(self, copy: str) -> dict[str, str]:
         return hub_entries(copy, self._orders.hub_sources if self._orders else {})

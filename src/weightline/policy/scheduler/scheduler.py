@@ -39,6 +39,7 @@ from weightline.policy.scheduler.rulings import Rulings
 from weightline.policy.scheduler.settings import SchedulerSettings
 from weightline.policy.scheduler.starts import Starts
 from weightline.policy.scheduler.waiting import Waiting
+from weightline.policy.shared_caches import with_cache
 from weightline.policy.sites.entrances import Entrances
 from weightline.policy.state import CatalogState
 from weightline.records import commands
@@ -339,6 +340,8 @@ class Scheduler:
                 self._deployments.change(command)
             case commands.DeleteDeployment():
                 return self._deployments.delete(command)
+            case commands.ShareCache():
+                cache.write(with_cache(self.state, command))
             case commands.RecallDeployments():
                 for record in list(recalling.news_in(self.state, command)):
                     cache.write(record)

@@ -20,7 +20,7 @@ from weightline.records.teams import owner_of
 
 RELEASES_KEPT = 10
 _OF_EVERY_RELEASE = (
-    *("id", "revision", "copied", "stuck", "activations", "saved_s"),
+    *("id", "revision", "copied", "stuck", "activations", "saved_s", "shared_cache"),
     *("restored", "basis", "named", "unknown_since", "adopted", "guessed", "stale"),
 )
 
