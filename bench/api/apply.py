@@ -42,7 +42,7 @@ def measure(client: Client, folder: Path, count: int) -> None:
     def fleet(roll: int) -> str:
         return "".join(
             f'[deployments.d{n}]\nversion = "m:{(n // 10 + roll) % 10}"\nreplicas = {int(n % 10 == 0)}\n'
-            'runtime = "pin"\ndrain_s = 0\nparams = { context = 4096 }\n\n'
+            'runtime = "pin"\ndrain_s = 0\nmax_unavailable = 1\n\n'
             for n in range(count)
         )
 
