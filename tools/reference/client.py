@@ -11,6 +11,7 @@ from weightline.client.calls.base import Caller
 from weightline.client.calls.starts import StartOptions
 from weightline.client.calls.versions import PublishOptions
 from weightline.client.catalog import CatalogClient
+from weightline.client.differences import Difference
 from weightline.client.events import Stream
 
 
@@ -21,7 +22,9 @@ def blocks() -> Iterator[str]:
     for subject in sorted(Client.__bases__, key=lambda each: each.__doc__ or ""):
         yield f"## {prose(subject.__doc__).rstrip('.')}"
         yield from _members(subject, "Client")
-    for kind in (StartOptions, PublishOptions, Tracker, Stream, Endpoints, CatalogClient):
+    yield "## A fleet in a file"
+    yield from _members(Client, "Client")
+    for kind in (Difference, StartOptions, PublishOptions, Tracker, Stream, Endpoints, CatalogClient):
         yield f"## {kind.__name__}"
         yield f"{prose(kind.__doc__)} It is in `{kind.__module__}`."
         yield from _members(kind, kind.__name__)

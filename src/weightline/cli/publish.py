@@ -43,6 +43,7 @@ def publish(
     in_place: Flag = False,
     repair: Flag = False,
     check: str | None = None,
+    signed_by: str | None = None,
     dry_run: Flag = False,
     accept: Patterns = None,
     allow_incomplete: Flag = False,
@@ -64,6 +65,7 @@ def publish(
         Copies to make ahead of the first start. Default: as many as the model's recent demand calls for.
     base
         Also save a delta from this version, where that pays. Machines that hold it then fetch only the delta.
+        `latest` is the newest tag of the same name, if it has one.
     base_dir
         A folder with the base's files, which are otherwise read from the origin.
     in_memory
@@ -94,6 +96,8 @@ def publish(
     check
         A shell command that must succeed before anything is saved, such as your own loader. {model_dir}
         in it, and the variable WEIGHTLINE_MODEL_DIR, name a folder with the files that would be saved.
+    signed_by
+        A PEM file with a public key. The files must be just those that it has signed in model.sig.
     dry_run
         Say what would be saved and on what evidence, and save nothing.
     accept
@@ -126,6 +130,7 @@ def publish(
                 allow_incomplete=allow_incomplete,
                 accept=accept or (),
                 check=check,
+                signed_by=signed_by,
                 dry_run=dry_run,
                 on_progress=on_progress,
             )

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from itertools import compress
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption, LabelOption, parse_pairs, split_commas
-from weightline.cli.output import format_seconds, print_json, print_table
+from weightline.cli.output import format_seconds, print_json, print_table, printable
 from weightline.client import Client
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
@@ -38,7 +38,12 @@ def versions(
     found = client.get_version(version)
     _print_version(found, json)
     if not json:
-        print(f"\nDigest: {found.digest}\n" if found.digest else "")
+        facts = {
+            "Digest": found.digest,
+            "Published from": found.published_from,
+            "Published by": found.published_by,
+        }
+        print(printable("".join(f"\n{name}: {fact}" for name, fact in facts.items() if fact)), end="\n\n")
         rows = ((file.path, format_bytes(file.bytes), file.sha256) for file in found.files)
         print_table(("FILE", "SIZE", "SHA-256"), rows)
     return None
@@ -113,7 +118,11 @@ def tell_of_unheard(sites: Sequence[str]) -> None:
 
 
 def verify(
-    *machines: str, version: str | None = None, cluster: ClusterOption = None, json: JsonOption = False
+    *machines: str,
+    version: str | None = None,
+    signed_by: str | None = None,
+    cluster: ClusterOption = None,
+    json: JsonOption = False,
 ) -> None:
     """Re-hash copies, repair those that are damaged, and check the same versions at the origin.
 
@@ -122,11 +131,13 @@ def verify(
     Args:
         machines: Default: every machine that holds a copy.
         version: Only this version. Its files at the origin are then read in full, however large.
+        signed_by: A PEM file with a public key. Also fail unless the version's files, which this command then
+            reads from the origin, are just those that the key has signed in model.sig.
     """
     if version is None and len(named := [word for word in machines if ":" in word]) == 1:
         # No machine's name has a colon.
         version, machines = named[0], tuple(word for word in machines if word not in named)
-    results = Client.from_file(cluster).verify(machines, version=version)
+    results = Client.from_file(cluster).verify(machines, version=version, signed_by=signed_by)
     if json:
         print_json(Page(results))
     else:
@@ -135,6 +146,8 @@ def verify(
             for each in results
         )
         print_table(("MACHINE", "CHECKED", "DAMAGED", "PROBLEM"), rows)
+        if signed_by:
+            print(f"{version} has just the files that this key has signed.")
     asked = [each for each in results if each.machine != ORIGIN]
     if reasons := [each.reason for each in asked if each.reason]:
         message = f"{len(reasons)} of {len(asked)} machines were not checked: {reasons[0].message}"

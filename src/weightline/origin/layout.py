@@ -124,16 +124,21 @@ class Claim(Data):
     at: float = 0.0
     delta: Delta | None = None
     team: str = ""
+    published_from: str = ""
+    published_by: str = ""
 
     @classmethod
     def of(cls, version: Version) -> "Claim":
         by = version.claimant
         settled = version.manifest, version.gpus, by.warm, by.cluster, version.terms
-        return cls(*settled, by.site, by.at, version.delta, by.team)
+        return cls(
+            *settled, by.site, by.at, version.delta, by.team, version.published_from, version.published_by
+        )
 
     def to_save(self, warm: int | None, retired: bool = False, purged: bool = False) -> SaveVersion:
         by = Claimant(self.cluster, self.site, self.at, self.warm, self.team)
-        return SaveVersion(self.manifest, self.gpus, warm, purged, retired, self.terms, by, self.delta)
+        save = SaveVersion(self.manifest, self.gpus, warm, purged, retired, self.terms, by, self.delta)
+        return structs.replace(save, published_from=self.published_from, published_by=self.published_by)
 
     @property
     def taken(self) -> Taken:

@@ -70,11 +70,15 @@ def with_doubt_of_order(state: CatalogState, tag: Tag, savers: Container[str]) -
     return replace(tag, age=(latest, tag.age[1]), taken_in=True)
 
 
-def latest_save(state: CatalogState, model: str) -> float:
-    """The place in the order of the newest tag that this site has heard of."""
+def places_of_tags(state: CatalogState, model: str) -> list[tuple[float, str]]:
+    """Each tag that this site has heard of, after its place in the order. One may be there twice."""
     tags = state.tags.get(model, ())
-    times = [_place(each) for each in map(state.versions.get, tags) if each]
-    return max([*times, *(each.at for each in map(state.taken.get, tags) if each)], default=0.0)
+    saved = [(_place(each), each.name) for each in map(state.versions.get, tags) if each]
+    return saved + [(each.at, each.name) for each in map(state.taken.get, tags) if each]
+
+
+def latest_save(state: CatalogState, model: str) -> float:
+    return max((at for at, _ in places_of_tags(state, model)), default=0.0)
 
 
 def time_of_save(state: CatalogState, version: str, now: float) -> float:

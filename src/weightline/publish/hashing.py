@@ -28,8 +28,8 @@ class Hasher:
     SHA-256 cannot be split, and is the slowest stage for one file. So it has a thread that never waits.
     """
 
-    def __init__(self, file_bytes: int, on_part: Callable[[int], None]) -> None:
-        self._chunk_bytes = chunk_bytes_for(file_bytes)
+    def __init__(self, file_bytes: int, on_part: Callable[[int], None], chunk_bytes: int = 0) -> None:
+        self._chunk_bytes = chunk_bytes or chunk_bytes_for(file_bytes)
         self._on_part = on_part
         self._sha256 = hashlib.sha256()
         self._pending: deque[asyncio.Future[tuple[None, bytes]]] = deque()

@@ -56,6 +56,7 @@ async def inspect(
     files: Sequence[SourceFile],
     selection: Selection,
     waivers: Waivers,
+    others: Sequence[Finding] = (),
 ) -> PublishPlan:
     """Judges the `files` that are taken of those `listed`. Raises only on damage, which nobody can mean."""
     traces = await source.unfinished(files)
@@ -80,6 +81,7 @@ async def inspect(
         raise
     findings += find_leftovers([file.path for file in listed], listing)
     findings += [finding for verdict in verdicts for finding in verdict.findings]
+    findings += others
     waivers.tell_of_unused(findings)
     return PublishPlan(
         _with_evidence(files, headers, verdicts),

@@ -30,6 +30,8 @@ class PublishPlan(Data):
     is_saved: bool = False
     """The name has these bytes already, so they were not inspected."""
     division: Division = Division()
+    source: str = ""
+    """What `published_from` will be."""
 
 
 class Incomplete(WeightlineError):

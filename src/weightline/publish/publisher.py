@@ -17,6 +17,7 @@ import uvloop
 from msgspec.structs import astuple, replace
 
 from weightline.common.config import OriginAccess
+from weightline.origin.download import manifest_of
 from weightline.origin.layout import WITNESS
 from weightline.origin.listing import exists
 from weightline.origin.passes import is_pass
@@ -27,6 +28,7 @@ from weightline.publish.deltas.options import choose_base
 from weightline.publish.division import Divider, Division, PartsTable
 from weightline.publish.plan import PublishPlan
 from weightline.publish.pulling import pull
+from weightline.publish.signatures import Key, check_stored, read_key
 from weightline.publish.upload import PublishProgress, upload
 from weightline.records.mirrors import Mirror, MirrorView
 from weightline.records.names import check_version, shown
@@ -104,7 +106,8 @@ class Publisher:
         *,
         saved: Callable[[str, Terms | None], VersionView | None],
         commit: Callable[
-            [list[tuple[str, int, str]], Sequence[str], Division, Terms, Sequence[PatchBody]], VersionView
+            [list[tuple[str, int, str]], Sequence[str], Division, Terms, Sequence[PatchBody], str],
+            VersionView,
         ],
         terms: Terms,
         mirrors: Callable[[], Iterable[MirrorView]] = tuple,
@@ -115,6 +118,7 @@ class Publisher:
         allow_incomplete: bool = False,
         accept: Iterable[str] = (),
         check: Check | None = None,
+        signed_by: str | os.PathLike[str] | None = None,
         dry_run: bool = False,
         machines: int | None = None,
         part: Iterable[str] | str = (),
@@ -131,6 +135,7 @@ class Publisher:
         if check is not None and not "".join(check).strip():
             # As from a variable that is not set. A shell would call it a success.
             raise WeightlineError(Code.BAD_REQUEST, "--check needs a command")
+        key = None if signed_by is None else read_key(signed_by)
         divider = Divider(os.fspath(source), machines, part, parts, whole)
         known = saved(version, terms)
         kept = known and Terms(known.machines, known.parts, known.only_in, known.allow_guest, known.in_memory)
@@ -166,6 +171,7 @@ class Publisher:
                     allow_incomplete=allow_incomplete,
                     accept=accept,
                     check=check,
+                    signed_by=key,
                     dry_run=dry_run,
                     divider=divider,
                     saved=known,
@@ -180,7 +186,15 @@ class Publisher:
             files = [(f.path, f.bytes, f.sha256) for f in (known.files if known else entries)]
             try:
                 result = _commit_patiently(
-                    partial(commit, files, known.folders if known else folders, division, terms, patches)
+                    partial(
+                        commit,
+                        files,
+                        known.folders if known else folders,
+                        division,
+                        terms,
+                        patches,
+                        plans[-1].source,
+                    )
                 )
             except WeightlineError as error:
                 # A purge took a copy that this upload had counted on, or the copy was found damaged.
@@ -201,6 +215,14 @@ class Publisher:
         stores = self._stores_for(saved.only_in, (each for each in mirrors if each.state != "removed"))
         place = Path(os.path.abspath(os.path.expanduser(folder)))
         _run(pull(stores, saved.version, saved.digest or "", place, on_progress))
+
+    def check_signature(self, saved: VersionView, key: Key, mirrors: Iterable[MirrorView]) -> None:
+        stores = self._stores_for(saved.only_in, (each for each in mirrors if each.state != "removed"))
+
+        async def check() -> None:
+            await check_stored(stores, await manifest_of(stores, saved.version, saved.digest or ""), key)
+
+        _run(check())
 
     def _stores_for(self, only_in: tuple[str, ...], mirrors: Iterable[MirrorView]) -> Stores:
         records = (

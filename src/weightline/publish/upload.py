@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import posixpath
-from collections.abc import Callable, Iterable, Sequence
+import re
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import aclosing
 
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from weightline.publish.formats import WEIGHTS
 from weightline.publish.inspection import inspect
 from weightline.publish.plan import Incomplete, PlannedFile, PublishPlan, Waivers
 from weightline.publish.selection import Selection, way_to
+from weightline.publish.signatures import NAME, Key, SourceCheck
 from weightline.publish.sources import open_source
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
 from weightline.publish.storing import PART_BYTES, Storing
@@ -26,6 +28,8 @@ from weightline.records.base import Data
 from weightline.records.manifests import FileEntry, check_folders, check_paths
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.units import format_bytes
+from weightline.records.versions import without_secrets
 from weightline.records.views import PatchBody, VersionView
 
 log = logging.getLogger(__name__)
@@ -33,6 +37,11 @@ log = logging.getLogger(__name__)
 _MOST_NAMED = 10
 _MOST_LOOKS = 5
 _SMALL_BYTES = 64 * 1024
+_OPTIMIZER_STATE = re.compile(
+    r"(?:^|/)((?:[^/]*[-_.])?(?:optim|optimizer|opt_state)(?:_states?)?(?:[-_]\d+|[-_]rank[^/]*|-of-\d+)*"
+    r"(?:\.(?:pth?|bin|safetensors|ckpt|msgpack|npz)$|(?=/)))"
+)
+"""The file or folder, as Transformers, Accelerate, DeepSpeed, Megatron and Orbax call it."""
 
 
 class PublishProgress(Data):
@@ -54,6 +63,7 @@ async def upload(
     allow_incomplete: bool = False,
     accept: Iterable[str] = (),
     check: Check | None = None,
+    signed_by: Key | None = None,
     dry_run: bool = False,
     divider: Divider | None = None,
     saved: VersionView | None = None,
@@ -76,17 +86,23 @@ async def upload(
         _tell_of_hidden(listed, selection)
         files = _select(listed, selection)
         folders = _empty_folders(opened, listed, files, selection)
+        signature = SourceCheck(opened, signed_by)
+        if saved is None or signed_by:
+            await signature.open(files)
         if saved is None:
             check_folders([file.path for file in files], folders)
             _check_weights_taken(listed, files, selection)
             _check_unfollowed_links(listed, files, selection)
             _check_unmet_patterns(listed, files, selection)
-            plan = await inspect(opened, listed, files, selection, Waivers(source, accept, allow_incomplete))
+            unmet = signature.findings([file.path for file in listed], selection)
+            waivers = Waivers(source, accept, allow_incomplete)
+            plan = await inspect(opened, listed, files, selection, waivers, unmet)
+            _tell_of_optimizer_state(files)
         else:
             # A saved version is not inspected again: whatever it holds, it must stay possible to repair it.
             planned = tuple(PlannedFile(file.path, file.bytes, ("saved digest",)) for file in files)
             plan = PublishPlan(planned, (), (), (), (), is_saved=True)
-        plan = replace(plan, folders=tuple(folders))
+        plan = replace(plan, folders=tuple(folders), source=without_secrets(opened.address or source))
         if plan.findings:
             raise Incomplete(plan)
         paths, divider = [file.path for file in files], divider or Divider()
@@ -100,13 +116,15 @@ async def upload(
         count = _counter(files, on_progress)
         storing = Storing(opened, origin, count, in_place=in_place, repair=repair, companion=deltas)
         matched = await _match(files, saved, storing) if saved else files
+        plan = _borne_out(plan, await signature.before_upload(matched, dry_run), NAME)
         if check is not None:
             matched = await run_check(check, opened, matched, folders, _counter(files, on_progress))
-            plan = replace(plan, files=tuple(replace(f, evidence=(*f.evidence, "check")) for f in plan.files))
+            plan = _borne_out(plan, {*paths}, "check")
         on_plan(plan)
         if dry_run:
             return []
         entries = [] if saved and saved.purged else await storing.store(matched)
+        signature.after_upload(entries)
         if deltas:
             on_patches(await deltas.finish(matched, entries))
         # The files of a saved version have been checked against its hashes.
@@ -117,6 +135,25 @@ async def upload(
         if deltas:
             await deltas.close()
         await opened.close()
+
+
+def _borne_out(plan: PublishPlan, paths: Collection[str], by: str) -> PublishPlan:
+    files = (replace(f, evidence=(*f.evidence, by)) if f.path in paths else f for f in plan.files)
+    return replace(plan, files=tuple(files))
+
+
+def _tell_of_optimizer_state(files: list[SourceFile]) -> None:
+    """It is no finding, since a version may be meant for resuming the training."""
+    state = {file: found[1] for file in files if (found := _OPTIMIZER_STATE.search(file.path))}
+    if size := sum(file.bytes for file in state):
+        names = sorted({re.sub(r".*(?=_optim_states)|\d+", "*", name) for name in state.values()})
+        log.warning(
+            "%s of the %s look like optimizer state, which no server needs and which bloats a delta. "
+            "To leave that out, add %s.",
+            format_bytes(size),
+            format_bytes(sum(file.bytes for file in files)),
+            " ".join(f"--exclude {shown(name)}" for name in names[:_MOST_NAMED]),
+        )
 
 
 def _tell_of_hidden(listed: list[SourceFile], selection: Selection) -> None:

@@ -62,7 +62,9 @@ class SaveVersion(Data, tag=True):
     """This very call has claimed the name, so no machine can have it yet."""
     republished_at: float = 0.0
     taken_in_at: float = 0.0
-    """Both are as in `Version`."""
+    published_from: str = ""
+    published_by: str = ""
+    """These four are as in `Version`."""
 
 
 class WarmVersion(Data, tag=True):

@@ -1,5 +1,6 @@
 """A saved model version."""
 
+import re
 from collections.abc import Iterable
 from hashlib import sha256
 from typing import TypeVar
@@ -12,8 +13,21 @@ from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.names import shown
 from weightline.records.reasons import Reason
 
+MAX_SOURCE_LENGTH = 1024
 MAX_DAMAGE = 20
 """How many damaged files a version names. The origin itself knows of all."""
+
+
+def without_secrets(source: str) -> str:
+    """A source's address as it may be shown for good: a URL has no user, password, query or fragment."""
+    scheme, is_url, rest = source.partition("://")
+    if is_url:
+        host, slash, path = re.split("[?#]", rest)[0].partition("/")
+        # Before the @, the hub has a repository and Azure a container.
+        if ":" in host.rpartition("@")[0] or not scheme.lower().startswith(("hf", "abfs")):
+            host = host.rpartition("@")[2]
+        source = f"{scheme}://{host}{slash}{re.sub(';[^/]*', '', path)}"
+    return source.encode(errors="replace").decode()[:MAX_SOURCE_LENGTH]
 
 
 class Damage(Data):
@@ -113,6 +127,8 @@ class Version(Data, tag="version"):
     taken_in_at: float = 0.0
     """The latest place that it can have, if it came from another's claim and no publish has settled that."""
     published_from: str = ""
+    published_by: str = ""
+    """Both are its claim's, so the first publish settles them. Only controllers of 0.9.0 keep them."""
 
     @property
     def digest(self) -> str:

@@ -333,6 +333,10 @@ class VersionView(View):
     """Whether two stores have all of it."""
     keep_labels: dict[str, str] = {}
     """Only the copies on machines that carry these count towards `keep`."""
+    published_from: str | None = None
+    """Its first publisher's source, with the hub's commit or the image's digest. It is that client's word."""
+    published_by: str | None = None
+    """The name of that publisher's token, or the role of one of `tokens.toml`."""
     unheard: tuple[str, ...] | UnsetType = UNSET
     """Sent only if a forced retirement has yet to reach these sites."""
     site: ItsSite = UNSET
@@ -367,7 +371,10 @@ class VersionBody(Body):
     base: Name | None = None
     patches: Annotated[tuple[PatchBody, ...], Meta(max_length=MAX_FILES)] = ()
     in_memory: bool = False
+    published_from: str | None = None
+    """A URL is kept without its user, password and query."""
     published_at: float = 0.0
+    published_by: str | None = None
     delta_bytes: int | None = None
     copies: int = 0
     part_copies: tuple[int, ...] = ()

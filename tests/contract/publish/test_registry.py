@@ -61,6 +61,15 @@ async def test_what_oras_pushed_arrives_as_it_was(host, origin, tmp_path):
         await upload(f"oci://{host}/oras", origin.writer())
 
 
+async def test_a_version_is_said_to_be_from_the_digest_of_its_tag(host, origin):
+    layer = push_blob(host, tar({"models/w": b"w"}), "application/vnd.oci.image.layer.v1.tar+gzip")
+    image = push(host, "one", layers=[layer]) | {"platform": {"os": "linux", "architecture": "amd64"}}
+    index, plans = push(host, "all", INDEX, manifests=[image]), []
+    await upload(f"oci://{host}/org/m:all/models", origin.writer(), on_plan=plans.append)
+    assert plans[0].source == f"oci://{host}/org/m@{index['digest']}/models"
+    assert await published(origin, plans[0].source) == {"w": b"w"}
+
+
 async def test_an_image_gives_the_files_that_a_container_would_see(host, origin, tmp_path):
     lower = {
         "bin/sh": b"sh",

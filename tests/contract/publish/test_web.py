@@ -189,4 +189,6 @@ async def test_a_hubs_file_must_match_its_git_id(origin, bucket, monkeypatch, si
     with pytest.raises(WeightlineError, match="other bytes than the hub lists"):
         await upload("hf://o/m", origin.writer())
     served[0] = noise(size)
-    assert await published(origin, "hf://o/m") == {"config.json": noise(size)}
+    plans = []
+    assert await published(origin, "hf://o/m", on_plan=plans.append) == {"config.json": noise(size)}
+    assert plans[0].source == "hf://o/m@b"

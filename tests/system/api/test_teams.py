@@ -30,7 +30,7 @@ NAMING_NOTHING = {
     *("used_within_s", "dry_run", "max_surge", "max_unavailable", "drain_s", "min_ready_s", "canary"),
     *("standby", "reload", "create", "alias", "attached", "filter", "window_s", "search", "show", "before"),
     "digest",  # It is compared only with that of the version, which is checked.
-    *("restart", "keep_labels", "published_from", "published_by"),
+    *("restart", "latest", "keep_labels", "published_from", "published_by"),
     # What only a deployment's reply has is ignored when that is put back.
     *{*DeploymentView.__struct_encode_fields__} - {*DeploymentBody.__struct_encode_fields__, "name"},
     *("spans", "made_for"),  # The second is only compared with the version of the deployment's own starts.

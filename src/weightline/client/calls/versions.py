@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack, overload
 
 from msgspec import to_builtins
@@ -13,6 +14,7 @@ from weightline.client.calls.mirrors import MirrorCalls
 from weightline.records import views
 from weightline.records.headers import TERMS_HEADER
 from weightline.records.mirrors import MirrorView
+from weightline.records.names import check_version, model_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import RetentionBody, RetentionView
 from weightline.records.teams import TOKEN_PREFIX, TOKEN_UNKNOWN_AT_ORIGIN, OriginPass
@@ -50,6 +52,7 @@ class PublishOptions(TypedDict, total=False):
     allow_incomplete: bool
     accept: Iterable[str]
     check: str | Sequence[str] | None
+    signed_by: AnyPath | None
     on_progress: "Callable[[PublishProgress], None] | None"
 
 
@@ -67,9 +70,11 @@ class VersionCalls(MirrorCalls):
             {"files": str(files).lower(), "used_here": "true" if used_here else None},
         )
 
-    def get_version(self, version: str) -> views.VersionView:
-        """Reads a version, with its files and their checksums."""
-        return self.call("GET", f"/v1/versions/{segment(version)}", views.VersionView)
+    def get_version(self, version: str, *, latest: bool = False) -> views.VersionView:
+        """Reads a version, with its files and checksums. With `latest`, give a NAME for its newest tag."""
+        return self.call(
+            "GET", f"/v1/versions/{segment(version)}" + "?latest=true" * latest, views.VersionView
+        )
 
     @overload
     def publish(
@@ -102,6 +107,9 @@ class VersionCalls(MirrorCalls):
 
         With `dry_run` it saves nothing, and returns what it would save and on what evidence.
         """
+        if options.get("base") == "latest":
+            options["base"] = self._latest_base(version)
+            options["base_dir"] = options["base"] and options.get("base_dir")
         only_in, guests = (tuple(sorted({*names_in(given)})) for given in (only_in, allow_guest))
         with self._with_a_pass(publisher := self._publisher):
             return publisher.publish(
@@ -110,7 +118,7 @@ class VersionCalls(MirrorCalls):
                 saved=self._saved_version,
                 mirrors=self._mirrors_to_write,
                 terms=Terms(only_in=only_in, guests=guests, in_memory=in_memory),
-                commit=lambda files, folders, division, terms, patches: self.save_version(
+                commit=lambda files, folders, division, terms, patches, address: self.save_version(
                     version,
                     files,
                     gpus=(division.gpus or 1) if gpus is None else gpus,
@@ -123,6 +131,7 @@ class VersionCalls(MirrorCalls):
                     base=options["base"] if patches else None,
                     patches=patches,
                     in_memory=terms.in_memory,
+                    published_from=address,
                 ),
                 **options,
             )
@@ -134,11 +143,7 @@ class VersionCalls(MirrorCalls):
 
         The folder gets no file until all are verified, and nothing in it is replaced.
         """
-        saved = self.get_version(version)
-        if saved.purged:
-            raise WeightlineError(Code.VERSION_RETIRED, f"{version} has been purged, so its files are gone")
-        if saved.digest is None:
-            raise WeightlineError(Code.CONFLICT, "`pull` needs controllers of 0.9.0", "upgrade_unfinished")
+        saved = self._readable(version, "`pull`")
         with self._with_a_pass(publisher := self._publisher):
             publisher.pull(saved, folder, self._mirrors_to_write(), on_progress)
         return saved
@@ -158,6 +163,7 @@ class VersionCalls(MirrorCalls):
         base: str | None = None,
         patches: Iterable[views.PatchBody] = (),
         in_memory: bool = False,
+        published_from: str | None = None,
     ) -> views.VersionView:
         """Commits a manifest of (path, bytes, SHA-256) whose files are already at the origin.
 
@@ -181,7 +187,13 @@ class VersionCalls(MirrorCalls):
         path = f"/v1/versions/{segment(version)}"
         # The controller checks every file at the origin first.
         timeout_s = self._timeout_s + len(listed) / 20
-        return self.call("PUT", path, views.VersionView, body, timeout_s=timeout_s, hedge_s=_SAVE_HEDGE_S)
+        save = partial(self.call, "PUT", path, views.VersionView, timeout_s=timeout_s, hedge_s=_SAVE_HEDGE_S)
+        try:
+            return save(replace(body, published_from=published_from))
+        except WeightlineError as error:
+            if "unknown field 'published_from'" not in str(error):
+                raise
+        return save(body)  # To a controller of 0.8.0.
 
     def warm(
         self, version: str, copies: int, *, keep: bool = False, labels: Mapping[str, str] | None = None
@@ -225,8 +237,24 @@ class VersionCalls(MirrorCalls):
         """Lists the verified copies, with their pins."""
         return self._pages("/v1/copies", Page[views.CopyView], {"version": version, "machine": machine})
 
-    def verify(self, machines: Iterable[str] = (), *, version: str | None = None) -> list[views.Verified]:
-        """Has machines re-read their copies and repair what is damaged, and checks the origin's."""
+    def verify(
+        self, machines: Iterable[str] = (), *, version: str | None = None, signed_by: AnyPath | None = None
+    ) -> list[views.Verified]:
+        """Has machines re-read their copies and repair what is damaged, and checks the origin's.
+
+        With the file of a public key, it then reads the version from the origin, and raises unless that key
+        has signed just those bytes.
+        """
+        if signed_by is not None:
+            from weightline.publish.signatures import read_key
+
+            if version is None:
+                raise WeightlineError(Code.BAD_REQUEST, "--signed-by needs a version, as NAME:TAG")
+            key, results = read_key(signed_by), self.verify(machines, version=version)
+            saved = self._readable(version, "--signed-by")
+            with self._with_a_pass(publisher := self._publisher):
+                publisher.check_signature(saved, key, self._mirrors_to_write())
+            return results
         body = views.VerifyBody(names_in(machines), version)
         reply = self._long_call("/v1/verifications", Page[views.Verified], body)
         if reply.notice:
@@ -280,6 +308,27 @@ class VersionCalls(MirrorCalls):
         with suppress(WeightlineError):
             return self.mirrors(progress=False)
         return []
+
+    def _readable(self, version: str, by: str) -> views.VersionView:
+        saved = self.get_version(version)
+        if saved.purged:
+            raise WeightlineError(Code.VERSION_RETIRED, f"{version} has been purged, so its files are gone")
+        if saved.digest is None:
+            raise WeightlineError(Code.CONFLICT, f"{by} needs controllers of 0.9.0", "upgrade_unfinished")
+        return saved
+
+    def _latest_base(self, version: str) -> str | None:
+        """A publish that is repeated keeps the base that it had."""
+        check_version(version)
+        if known := self._saved_version(version, None):
+            return known.base
+        try:
+            return self.get_version(model_of(version), latest=True).version
+        except WeightlineError as error:
+            if error.reason.code is not Code.UNKNOWN_VERSION:
+                raise
+        log.warning("No delta is made, since %s has no earlier tag.", model_of(version))
+        return None
 
     def _saved_version(self, version: str, terms: Terms | None) -> views.VersionView | None:
         stated = {TERMS_HEADER: json.dumps(to_builtins(terms))} if terms else {}

@@ -183,6 +183,8 @@ class Renderer:
             published_at=version.published_at,
             copies=self._state.count_copies(version.name),
             keep=version.keep,
+            published_from=version.published_from or None,
+            published_by=version.published_by or None,
             keep_labels=version.keep_labels,
             retired=version.retired,
             purged=version.purged,

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
 from weightline.controller.lost_names import identities_of
+from weightline.controller.submitter import INTENT
 from weightline.origin.layout import Claim, holds_folder, new_id, version_key
 from weightline.origin.tasks import together
 from weightline.policy.retention import time_of_save
@@ -29,7 +30,7 @@ from weightline.records.names import shown
 from weightline.records.parts import check_parts, check_repeats, in_order
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import owner_of
-from weightline.records.versions import Terms, Version
+from weightline.records.versions import Terms, Version, without_secrets
 from weightline.records.views import VersionBody
 from weightline.sites.witnesses import Offer
 
@@ -83,6 +84,9 @@ async def save_new(
     claim = Claim(
         manifest, body.gpus, body.warm, cluster, terms, member, now, team=owner_of(version, api.state.teams)
     )
+    if intent := INTENT.get():
+        claim = replace(claim, published_by=intent.change.by.name or intent.change.by.role)
+    claim = replace(claim, published_from=without_secrets(body.published_from or ""))
     if base:
         bases = {patch.path: patch.bases for patch in body.patches}
         with_delta = replace(claim, delta=delta_of(manifest, base, await origin.entries(patches), bases))

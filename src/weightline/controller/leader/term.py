@@ -465,6 +465,8 @@ def _as_requested(command: Command) -> Command:
         return SplitStarts(command.key, command.spec, command.replicas, command.regions)
     if isinstance(command, SetDeployment | ChangeDeployment):
         return replace(command, asker=None)
+    if isinstance(command, SaveVersion):
+        return replace(command, published_from="", published_by="")
     if isinstance(command, StopStarts):
         return replace(command, spent_on=None)
     if isinstance(command, DrainBy):

@@ -40,6 +40,7 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
         version = replace(version, terms=command.terms, claimant=command.claimant, barred=barred)
         after_restore = command.is_new and bool(unheard_machine(cache.state))
         version = replace(version, after_restore=after_restore, taken_in_at=command.taken_in_at)
+        version = replace(version, published_from=command.published_from, published_by=command.published_by)
         if command.republished_at:
             version = _republished(cache, version, command.republished_at, is_first=True)
         ruling = cache.state.rulings.get(version.name) or Ruling(version.name)

@@ -52,6 +52,8 @@ class Source(ABC):
     """The empty folders that the last call of `files` found."""
     within = ""
     """The folder of an image or a bucket that holds the files, with its last slash."""
+    address = ""
+    """Once it has been listed, a more lasting one than it was given by, if it has one."""
 
     @abstractmethod
     async def files(self) -> list[SourceFile]:

@@ -45,6 +45,7 @@ class Folder(Source):
             raise bad_file(
                 path, "is a Hugging Face cache, not one model; give one of the folders under snapshots/"
             )
+        self.address = os.path.abspath(given)
         self._only = None if given.is_dir() else given.name
         self._root = str(given.parent if self._only else given)
         self._selection = selection

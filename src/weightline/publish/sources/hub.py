@@ -58,6 +58,7 @@ class Hub(Web):
             api = f"{constants.ENDPOINT}/api/models/{quote(self._repo)}"
             model, _ = await self._ask(f"{api}/revision/{quote(self._revision, safe='')}", _Model)
             self._revision = model.sha or self._revision
+            self.address = f"hf://{self._repo}@{self._revision}/{self._within}".rstrip("/")
             tree, entries = f"{api}/tree/{quote(self._revision, safe='')}", []
             query: str | None = "recursive=True&expand=False"
             while query:

@@ -106,7 +106,7 @@ class Registry(Web):
         self._url, self._host, repository = url, parts["host"], parts["repository"]
         self._reference: str = parts["digest"] or parts["tag"] or "latest"
         self._within: str | None = parts["path"]
-        host = self._host
+        self._image, host = f"oci://{self._host}/{repository}", self._host
         if host == "docker.io":
             host, repository = (
                 "registry-1.docker.io",
@@ -185,7 +185,10 @@ class Registry(Web):
     async def _fetch(self, place: str, reference: str, kind: type[T]) -> T:
         text, _ = await self.document(self._url, f"{self._api}/{place}/{reference}")
         noun = "manifest" if kind is _Manifest else "config"
-        if ":" in reference and reference != f"sha256:{hashlib.sha256(text).hexdigest()}":
+        digest = f"sha256:{hashlib.sha256(text).hexdigest()}"
+        # The first is what the tag stands for.
+        self.address = self.address or f"{self._image}@{digest}/{self._within or ''}".rstrip("/")
+        if ":" in reference and reference != digest:
             raise bad_file(self._url, f"came with a {noun} that does not match its digest")
         try:
             return msgspec.json.decode(text, type=kind)
