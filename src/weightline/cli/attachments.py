@@ -5,6 +5,7 @@ import sys
 from weightline.cli.options import ClusterOption, Flag, JsonOption
 from weightline.cli.output import print_json, print_table
 from weightline.cli.usage import UsageError
+from weightline.cli.waiting import say_reasons
 from weightline.client import Client, Endpoints
 from weightline.records.attachment_views import AttachmentView
 from weightline.records.names import shown
@@ -99,15 +100,8 @@ def _print_endpoints(found: Endpoints, json: bool) -> None:
 
 
 def _show(client: Client, target: str, attachment: AttachmentView, wait: bool, json: bool) -> None:
-    said = set()
-
-    def say(latest: AttachmentView) -> None:
-        if latest.reason and latest.reason not in said:
-            said.add(latest.reason)
-            print(f"waiting: {latest.reason.message}", file=sys.stderr)
-
     if wait:
-        attachment = client.wait_for_attachment(target, attachment, on_poll=say)
+        attachment = client.wait_for_attachment(target, attachment, on_poll=say_reasons())
     return print_json(attachment) if json else _table([attachment])
 
 

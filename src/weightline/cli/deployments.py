@@ -2,7 +2,6 @@
 
 import sys
 import time
-from collections.abc import Callable
 from typing import Annotated, Any, Literal
 
 from cyclopts import Parameter
@@ -21,7 +20,7 @@ from weightline.cli.options import (
 from weightline.cli.output import format_counts, format_seconds, print_json, print_table
 from weightline.cli.starts import print_starts
 from weightline.cli.usage import UsageError
-from weightline.cli.waiting import require_exited, wait_aloud
+from weightline.cli.waiting import require_exited, say_reasons, wait_aloud
 from weightline.client import Client
 from weightline.records.views import DeploymentView, Page, ReleaseView
 
@@ -205,7 +204,7 @@ def _settings(release: ReleaseView) -> str:
 
 def _show_change(client: Client, deployment: DeploymentView, wait: bool, json: bool) -> None:
     if wait:
-        deployment = client.wait_for_deployment(deployment, on_poll=_say_reason())
+        deployment = client.wait_for_deployment(deployment, on_poll=say_reasons())
         if left := sum(deployment.counts.values()) - deployment.replicas:
             print(
                 f"Not waited for: {left} more on silent machines, or with processes that will not end. "
@@ -235,18 +234,6 @@ def _edits(option: str, words: list[str]) -> dict[str, str | None]:
     removals = [word for word in words if word.endswith("-") and "=" not in word]
     settings = parse_pairs(option, (word for word in words if word not in removals))
     return {**{word[:-1]: None for word in removals}, **settings}
-
-
-def _say_reason() -> Callable[[DeploymentView], None]:
-    """Says why a deployment waits, once for each reason."""
-    said = set()
-
-    def say(deployment: DeploymentView) -> None:
-        if deployment.reason and not deployment.halted and deployment.reason not in said:
-            said.add(deployment.reason)
-            print(f"waiting: {deployment.reason.message}", file=sys.stderr)
-
-    return say
 
 
 def _table(found: list[DeploymentView]) -> None:

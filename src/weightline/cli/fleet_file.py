@@ -8,6 +8,7 @@ from cyclopts import Parameter
 
 from weightline.cli.options import ClusterOption, Flag, JsonOption
 from weightline.cli.output import print_json, printable
+from weightline.cli.waiting import say_reasons
 from weightline.client import Client
 from weightline.client.differences import Difference
 from weightline.client.fleet_file import dotted, written
@@ -40,7 +41,15 @@ def apply(
         print_json(Page(differences)) if json else _print(differences, dry_run)
         sys.stdout.flush()
 
-    Client.from_file(cluster).apply(file, dry_run=dry_run, prune=prune, force=force, wait=wait, on_plan=show)
+    Client.from_file(cluster).apply(
+        file,
+        dry_run=dry_run,
+        prune=prune,
+        force=force,
+        wait=wait,
+        on_plan=show,
+        on_poll=say_reasons(named=True),
+    )
 
 
 def export(

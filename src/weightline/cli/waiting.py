@@ -1,15 +1,16 @@
 """Waiting for starts, in lines that also suit a pipe or a log."""
 
 import sys
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from urllib.parse import urlencode
 
 from weightline.cli.output import printable
 from weightline.client import Client
+from weightline.records.attachment_views import AttachmentView
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, State
-from weightline.records.views import Page, StartView
+from weightline.records.views import DeploymentView, Page, StartView
 
 LOOK_S = 5.0
 _MOST_LOOKED_AT = 100
@@ -33,6 +34,18 @@ def wait_aloud(client: Client, starts: list[StartView], until: Collection[State]
                 if reason and (reason.code, reason.cause) not in said:
                     said.add((reason.code, reason.cause))
                     print(printable(f"waiting: {id}: {reason.message}"), file=sys.stderr)
+
+
+def say_reasons(named: bool = False) -> Callable[[DeploymentView | AttachmentView], None]:
+    """Says why a deployment or an attachment waits, once for each reason."""
+    said = set()
+
+    def say(latest: DeploymentView | AttachmentView) -> None:
+        if latest.reason and latest.reason not in said:
+            said.add(latest.reason)
+            print(printable(f"waiting: {f'{latest.name}: ' * named}{latest.reason.message}"), file=sys.stderr)
+
+    return say
 
 
 def require_exited(client: Client, stopped: list[StartView], **named: str | None) -> None:

@@ -1,5 +1,6 @@
 """Makes the changes that a file calls for, and waits for them."""
 
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby
 
@@ -7,9 +8,10 @@ from weightline.client.differences import AT_ONCE, Difference, Present
 from weightline.client.fleet_file import FIELDS, FleetFile
 from weightline.client.patience import Patience
 from weightline.client.rolls import release_of
+from weightline.records.attachment_views import AttachmentView
 from weightline.records.reasons import WeightlineError
 from weightline.records.starts import ENDED_STATES
-from weightline.records.views import StartView
+from weightline.records.views import DeploymentView, StartView
 
 _ORDER = ("teams", "-attachments", "deployments", "attachments", "keep", "retain")
 """A rule comes after all that it must spare, and the other deletions come last."""
@@ -71,7 +73,7 @@ class Applying:
         reply = self._client.update_deployment(change.name, create=not before, **patch)
         self._present.deployments[change.name] = reply
 
-    def wait(self) -> None:
+    def wait(self, on_poll: Callable[[DeploymentView | AttachmentView], None]) -> None:
         """For all that the file has, changed or not. One list shows the many that have settled meanwhile."""
         client, present, entries = self._client, self._present, self._file.entries
         latest = present.deployments
@@ -80,13 +82,13 @@ class Applying:
             is_done = now and now.settled and release_of(now) == release_of(asked)
             if ("deployments", name) in entries and not is_done:
                 with self._file.naming(("deployments", name)):
-                    client.wait_for_deployment(asked)
+                    client.wait_for_deployment(asked, on_poll=on_poll)
                 with Patience().through_outages():
                     latest = {each.name: each for each in client.deployments()}
         for place, attachment in present.attachments.items():
             if place in entries or attachment.version is None:
                 with self._file.naming(place):
-                    client.wait_for_attachment(place[1], attachment)
+                    client.wait_for_attachment(place[1], attachment, on_poll=on_poll)
         if self._stopped:
             with client.tracker() as tracker:
                 tracker.wait(self._stopped, ENDED_STATES)

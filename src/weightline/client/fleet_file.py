@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 import tomli_w
+from msgspec import UNSET
 from msgspec.structs import FieldInfo, fields
 
 from weightline.common.toml_file import TomlFile
@@ -15,7 +16,7 @@ from weightline.records.attachment_views import AttachmentBody
 from weightline.records.reasons import PASSING, Code, WeightlineError
 from weightline.records.retention import RetentionBody
 from weightline.records.teams import TeamBody
-from weightline.records.views import Body, DeploymentBody, WarmBody
+from weightline.records.views import DeploymentBody, DeploymentView, WarmBody
 
 Place = tuple[str, ...]
 """The keys that lead to a table or a value, such as `("deployments", "chat", "attachments", "sql")`."""
@@ -26,7 +27,7 @@ LAST_LINE = "# End of the export."
 _MOST_MISTAKES = 10
 
 
-def _fields_of(body: type[Body], *of_the_call: str) -> dict[str, FieldInfo]:
+def _fields_of(body: type[msgspec.Struct], *of_the_call: str) -> dict[str, FieldInfo]:
     return {each.encode_name: each for each in fields(body) if each.name not in of_the_call}
 
 
@@ -37,6 +38,7 @@ FIELDS = {
     "keep": _fields_of(WarmBody, "keep"),
     "retain": _fields_of(RetentionBody, "dry_run"),
 }
+_SHOWN = _fields_of(DeploymentView)
 SECTIONS = [kind for kind in FIELDS if kind != "attachments"]
 _NAME_CHECKS: dict[str, Callable[[str], None]] = {
     "teams": lambda name: names.check_name("team", name),
@@ -54,8 +56,9 @@ def without_defaults(kind: str, values: Mapping[str, Any]) -> Fields:
         value = values.get(name)
         if isinstance(value, dict):
             value = {key: str(each) for key, each in sorted(value.items())} or None
-        is_off = value is False or (value == 0 and isinstance(value, float))
-        if value not in (None, field.default) and not (is_off and not field.default):
+        is_no_time = value == 0 and isinstance(value, float) and field.default is None
+        is_shown_as_unset = kind == "deployments" and field.default is UNSET and value == _SHOWN[name].default
+        if value not in (None, field.default) and not (is_no_time or is_shown_as_unset):
             found[name] = value
     return found
 

@@ -45,7 +45,7 @@ def flip(path, at=8_500_000):
 
 
 def manifest_of(entries):
-    return Manifest("m:1", tuple(entries))
+    return Manifest(1, "m:1", tuple(entries))
 
 
 @pytest.mark.parametrize("way", WAYS)

@@ -96,6 +96,13 @@ def test_what_is_left_out_is_the_default_but_the_count_stays(client, file):
     assert client.apply(path) == [] and "replicas" not in client.export(replicas=False)
 
 
+def test_a_field_that_the_api_has_gained_is_set_kept_and_withdrawn(client, file):
+    entry = '[deployments.d]\nversion = "m:1"\nruntime = "plain"\ndrain_s = 0\n'
+    for more, standby in (("standby = 1", 1), ("standby = 0", 0), ("standby = 1", 1), ("", 0)):
+        assert client.apply(path := file(entry + more)) and not client.apply(path)
+        assert client.get_deployment("d").standby == standby == client.export().count("standby = 1")
+
+
 def test_a_canary_in_the_file_does_not_undo_its_promotion(client, file):
     entry = '[deployments.d]\nruntime = "pin"\ndrain_s = 0\nreplicas = 2\ngpus = 0\ncanary = 1\nversion = '
     client.apply(file(f'{entry}"m:1"'), wait=True)

@@ -82,6 +82,7 @@ def test_a_burst_from_its_first_byte_to_idle_copies(cluster, page):
     await_on_map(page, COPY)
     page.reload()
     expect(page.locator("#holders .tight")).to_have_text([re.compile(f"m{i}.*on disk") for i in range(3)])
+    expect(page.locator("#holders")).to_contain_text("Published by admin from /")
     expect(page.locator("#machine")).to_contain_text("m0")
     page.fill("#filter", "nothing")
     expect(page.locator("#versions")).to_contain_text("No version")

@@ -3,8 +3,9 @@
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec import to_builtins
 
-from weightline.client.fleet_file import FIELDS, LAST_LINE, FleetFile, as_text
+from weightline.client.fleet_file import FIELDS, LAST_LINE, FleetFile, as_text, without_defaults
 from weightline.records.reasons import WeightlineError
 from weightline.records.views import DeploymentPatch, DeploymentView
 
@@ -82,6 +83,17 @@ def test_an_export_that_is_cut_anywhere_is_refused():
 def test_any_param_is_written_so_that_it_reads_back(params):
     entries = {("deployments", "a.b"): {"version": "m:1", "params": params}}
     assert FleetFile("f", as_text(entries).encode()).entries == entries
+
+
+def test_a_reply_with_nothing_set_equals_an_entry_with_nothing_set():
+    """Otherwise a new field of the API would make every deployment differ, at each `apply`."""
+    plain = DeploymentView("d", "m:1", 0, None, None, {}, {}, None, 0, 5.0, {}, 0, False, None, 0.0)
+    assert without_defaults("deployments", to_builtins(plain)) == {
+        "version": "m:1",
+        "replicas": 0,
+        "machines": 1,
+    }
+    assert without_defaults("teams", {"gpus": 0}) == {"gpus": 0}
 
 
 def test_each_field_of_a_deployment_can_be_read_back_and_changed_alone():

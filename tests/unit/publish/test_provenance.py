@@ -4,6 +4,9 @@ import re
 
 import pytest
 
+from tests.support.policy.scheduling import Fleet, manifest
+from weightline.controller.leader.term import _encoded
+from weightline.origin.layout import Claim, version_key
 from weightline.publish.selection import Selection
 from weightline.publish.sources.base import SourceFile
 from weightline.publish.upload import _tell_of_optimizer_state
@@ -27,6 +30,15 @@ from weightline.records.versions import without_secrets
 )
 def test_an_address_is_kept_without_its_secrets(source, kept):
     assert without_secrets(source) == without_secrets(kept) == kept
+
+
+def test_it_goes_with_the_claim_and_changes_no_hash():
+    """Restores and other sites save a version from its claim, and the catalog rewrites a lost one."""
+    plain = Claim(manifest("m:1"), 1)
+    claim = Claim(manifest("m:1"), 1, published_from="hf://o/m@c", published_by="trainer")
+    (fleet := Fleet(1)).submit(Claim.read(version_key("m:1"), claim.encoded()).to_save(None))
+    assert Claim.of(fleet.catalog.versions["m:1"]) == claim
+    assert (claim.taken, _encoded(claim.to_save(0))) == (plain.taken, _encoded(plain.to_save(0)))
 
 
 MODEL = ["model.safetensors", "optimizer.json", "optimum/model.onnx", "optimized.bin", "optimizer.py"]

@@ -18,6 +18,8 @@ from weightline.client.calls.teams import TeamCalls
 from weightline.client.calls.versions import VersionCalls
 from weightline.client.differences import Difference, Present, compare
 from weightline.client.fleet_file import SECTIONS, FleetFile, as_text
+from weightline.records.attachment_views import AttachmentView
+from weightline.records.views import DeploymentView
 
 
 class Client(
@@ -47,10 +49,11 @@ class Client(
         force: bool = False,
         wait: bool = False,
         on_plan: Callable[[list[Difference]], None] = lambda _: None,
+        on_poll: Callable[[DeploymentView | AttachmentView], None] = lambda _: None,
     ) -> list[Difference]:
         """Makes the cluster match a TOML file, or `-` for standard input, and returns the differences.
 
-        `on_plan` gets them before anything is changed.
+        `on_plan` gets them before anything is changed, and `on_poll` whatever is being waited for.
         """
         is_piped = path == "-"
         content = sys.stdin.buffer.read() if is_piped else Path(path).read_bytes()
@@ -59,7 +62,7 @@ class Client(
         if not dry_run:
             (applying := Applying(file, present)).make(differences)
             if wait:
-                applying.wait()
+                applying.wait(on_poll)
         return differences
 
     def export(self, *, replicas: bool = True) -> str:

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import islice, starmap
 
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from weightline.controller.api.attached import count_able, summary
@@ -161,6 +162,8 @@ class VersionFocus(View):
     serving: list[str]
     waiting: list[str]
     exists: bool = True
+    published: str | UnsetType = UNSET
+    """By whom and from where."""
 
 
 class MachineDetail(View):
@@ -487,6 +490,9 @@ class _Survey:
             holders=list({name: None for copy in copies for name in self._state.live_holders(copy)}),
             serving=[machine for start in activity.running for machine in start.machines],
             waiting=[machine for start in activity.waiting + activity.loading for machine in start.machines],
+            published=" from ".join(filter(None, (record.published_by, record.published_from)))
+            if record
+            else UNSET,
         )
 
     def detail(self, name: str) -> MachineDetail | None:

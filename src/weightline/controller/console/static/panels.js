@@ -153,6 +153,7 @@ export function holders(focus, machines, faded) {
   return [
     el(".item", row(name(focus.version), link(startsLink({ search: `version=${focus.version}` }), "", "Its starts")),
       dim(`${plural(held.size, "machine has", "machines have")} a verified copy.`),
+      Boolean(focus.published) && dim(`Published by ${focus.published}`),
       found.length < held.size && dim(`Listed: the ${count(found.length)} that the search for a machine or rack finds.`)),
     el(".scrolls", ...found.slice(0, MOST_HOLDERS).map(item),
       found.length > MOST_HOLDERS && el("p.empty", `The first ${MOST_HOLDERS}. Find a machine or rack to see others.`)),
