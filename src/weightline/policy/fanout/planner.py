@@ -6,7 +6,7 @@ from statistics import mode
 
 from weightline.policy.fanout.burst import Burst
 from weightline.policy.fanout.members import Effort, Receiver
-from weightline.records.plans import FetchPlan, Peer, stripe_count
+from weightline.records.plans import MAX_STRIPES, FetchPlan, Peer, stripe_count
 from weightline.records.versions import Version
 
 FEEDS_A_STEP = 2_000
@@ -19,8 +19,10 @@ WIDE_STRIPES = 24
 """The stripes of a large version. They fill a link that caps each connection at a twentieth, as EC2 does."""
 FAST_LINK_BYTES_PER_S = 2e9
 FAST_LINK_STRIPES = 8
-"""On such a link the processor is the limit, and 24 stripes take a quarter longer (journal/native-runs.md).
+STRIPE_BYTES_PER_S = 0.8e9
+"""On such a link the processor is the limit, so it gets the first, or a stripe for each of the second.
 
+Stripes that the link does not need cost time: 24 take a quarter longer than 8 (journal/native-runs.md).
 Where each connection is capped, the stripes open further ones.
 """
 MAX_FEEDS = 12_000
@@ -37,7 +39,8 @@ def choose_stripes(version_bytes: int, receivers: int, link_bytes_per_s: float) 
     chunk's time for every stripe, which is negligible only for a large version.
     """
     least = stripe_count(version_bytes)
-    most = FAST_LINK_STRIPES if link_bytes_per_s >= FAST_LINK_BYTES_PER_S else WIDE_STRIPES
+    needed = max(FAST_LINK_STRIPES, round(min(link_bytes_per_s / STRIPE_BYTES_PER_S, MAX_STRIPES)))
+    most = needed if link_bytes_per_s >= FAST_LINK_BYTES_PER_S else WIDE_STRIPES
     return max(min(most, MAX_FEEDS // max(receivers, 1)), least) if version_bytes >= LARGE_BYTES else least
 
 
