@@ -66,6 +66,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [codec](codec.md) | Packing floating-point weights | |
 | [delta-codec](delta-codec.md) | Coding a release against the one before, and what that adds to publishing | |
 | [peer-frames](peer-frames.md) | Encrypted frames in place of TLS records | |
+| [fast-links](fast-links.md) | More stripes on fast links, and huge pages for the origin's buffers | |
 | [fewer-wake-ups](fewer-wake-ups.md) | An agent's processor time in a slow fetch, and around a launch | |
 | [native-runs](native-runs.md) | Moving a run of chunks in one native call, and the cipher that allows it | By native-threads, but for the cipher and the hash |
 | [native-threads](native-threads.md) | Native threads for a whole fetch, forwarding frames, more connections, and the budget for each GB | |
@@ -834,7 +835,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [record_that_cannot_be_loaded_stops_every_leader](bugs/record_that_cannot_be_loaded_stops_every_leader.md) | A record on which the load failed stopped every scheduler |
 | [referee_lets_any_damaged_server_be_stopped](bugs/referee_lets_any_damaged_server_be_stopped.md) | The simulation's referee let an agent stop any server on wrong bytes |
 | [refusal_hides_a_rolls_claim](bugs/refusal_hides_a_rolls_claim.md) | A refusal said that no GPU was free, while a roll kept one |
-| [refused_purge_takes_effect](bugs/refused_purge_takes_effect.md) | Open: a purge that was refused took effect |
+| [refused_purge_takes_effect](bugs/refused_purge_takes_effect.md) | A purge that was refused took effect |
+| [guest_misses_an_outside_purge](bugs/guest_misses_an_outside_purge.md) | A guest showed a deleted version as saved |
+| [simulation_asked_a_metadata_service](bugs/simulation_asked_a_metadata_service.md) | A simulation asked the cloud's metadata address |
 | [refusal_names_an_allowed_param](bugs/refusal_names_an_allowed_param.md) | A refusal named an allowed param too |
 | [refused_adapter_stops_the_server](bugs/refused_adapter_stops_the_server.md) | An adapter that vLLM refused got the healthy server stopped |
 | [refused_forget_lands_late](bugs/refused_forget_lands_late.md) | A refused `forget` forgot the machine a moment later |
