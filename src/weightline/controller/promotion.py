@@ -138,7 +138,7 @@ class Promotion:
         if self._catalog.state.deleted_deployments.awaits_facts:
             # Nothing that is left can tell whether the mirror was away while the lost catalog went on.
             lists = await whole_sizes(store.bucket, f"{layout.CATALOGS}/{self._catalog.cluster}")
-            at = max((layout.made_at(key.rpartition("/")[2]) for key in lists), default=0.0)
+            at = max(map(layout.made_at, filter(None, map(layout.id_in, lists))), default=0.0)
             since = (
                 f"after {datetime.fromtimestamp(at, UTC):%Y-%m-%dT%H:%M:%SZ}" if at else "since the backup"
             )

@@ -315,6 +315,7 @@ async def a_restored_catalog_says_what_a_promotion_may_undo(world: WithMirror, a
     await _retire(a, "m:1")
     world.store.is_away = True
     await _restore_on_new_hosts(a, backup)
+    world.mirror.objects[f"{layout.CATALOGS}/{a.leader.core.catalog.cluster}/stray"] = b""
     await a.submit(SetTeam("later", 1))  # The restored catalog's list is newer, but knows less.
     world.mirror.is_away = False
     await asyncio.sleep(20)
