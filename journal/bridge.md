@@ -29,6 +29,7 @@ that stock routers cannot: it routes by attachment, and uses a replica on a dead
   known race instead (traefik/traefik 11767): a server begins its answer before Traefik has finished with the request's body. A `retry` with a
   `status` makes Traefik read the body first, and no stream has been cut since. That needs Traefik 3.7. `buffering` would do it in older
   releases, but also holds answers back.
+- **Traefik refuses an empty table,** so it kept the route of the last deployment after that was deleted. Empty tables are now left out.
 - **The bridge failed to start in one of four runs of the benchmark.** It took its 2,000 free ports before that of `--dns`, which was in the same range.
   It now takes the given ports first. The cause was inferred, since that run's log was not kept.
 
@@ -39,5 +40,8 @@ answer without them. The controllers, 600 light agents, the bridge and the reade
 [Performance](../docs/reference/performance.md#the-control-plane) has the figures.
 
 The bridge builds each answer anew. That takes 7.5 ms of processor time for Traefik and 2.5 ms for Prometheus, and 2.8 ms to take in a change, so nothing is cached.
-Full collections of garbage raised the worst of those to 32, 22 and 21 ms, so the bridge collects as seldom as a controller does. The medians were then 37 to 52 ms
-instead of 55 for Traefik, and 26 to 29 instead of 39 for Prometheus.
+Full collections of garbage raised the worst of those to 32, 22 and 21 ms, so the bridge collects as seldom as a controller does. In five runs the medians were then 33 to 52 ms
+instead of 55 for Traefik, and 24 to 32 instead of 39 for Prometheus. The worst of the two runs that the manual leaves out were 201 and 124 ms.
+Traefik took on a new route among 2,000 within 1.1 s, of which 1 s is its own interval.
+
+nginx 1.31 was tried once with the guide's settings, and answered all of 5,292 requests through three rolls, a restart of the bridge and two wakings.

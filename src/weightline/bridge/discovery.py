@@ -62,8 +62,9 @@ def traefik(directory: Directory) -> object:
         services[name] = {"loadBalancer": {"servers": servers, "serversTransport": "weightline"}}
     # A kept connection to a machine that has vanished would hang, where a new one fails in a second.
     transports = {"weightline": {"maxIdleConnsPerHost": -1, "forwardingTimeouts": {"dialTimeout": "1s"}}}
-    parts = {"routers": routers, "services": services, "middlewares": middlewares}
-    return {"http": parts | {"serversTransports": transports}}
+    # Traefik refuses an empty table, and would keep the routes that it had.
+    routes = {"routers": routers, "services": services} if routers else {}
+    return {"http": routes | {"middlewares": middlewares, "serversTransports": transports}}
 
 
 async def write_files(directory: Directory, folder: Path) -> None:

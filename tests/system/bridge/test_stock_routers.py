@@ -146,3 +146,8 @@ def test_no_request_fails_from_zero_through_rolls_and_outages(up: Up, tmp_path: 
         with Traffic(edge) as traffic:
             eventually(lambda: client.get_deployment("chat").serving)
             traffic.flows()
+
+        for name in ("chat", "team/other.v1"):
+            client.delete_deployment(name)
+        eventually(lambda: request(edge.ports["traefik"], "/chat/health")[0] == 404)
+        eventually(lambda: request(edge.ports["haproxy"], "/health")[0] == 503)
