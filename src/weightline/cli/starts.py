@@ -259,7 +259,7 @@ def _detail(it: StartView) -> str:
     if it.progress:
         parts.append(_progress_text(it.progress))
     if it.endpoint and it.state is State.RUNNING:
-        parts.append(it.endpoint)
+        parts += [it.endpoint, *(f"{name} on {port}" for name, port in it.ports.items())]
     if it.reason:
         parts.append(f"{it.reason.code}: {it.reason.message}")
     return "; ".join(parts)

@@ -90,8 +90,10 @@ def test_pods_that_ran_with_plain_mounts_are_guarded_after_an_upgrade(tmp_path: 
         running, pins = site.node.processes("steady"), site.pins("ok/steady:1")
 
         rot(site, "missed")
+        site.plane.kubectl("delete", "csidriver", "weightline")  # As the guide says, for PersistentVolumes.
         change_chart(site, *UPGRADE, "--set=node.plainMounts=false")
 
+        assert "Persistent" in site.plane.kubectl("get", "csidriver", "weightline")
         assert (site.node.processes("steady"), site.pins("ok/steady:1")) == (running, pins)
         assert seen_by(site, "steady") == hashes["steady"]
         await_eviction(site, "missed")

@@ -128,6 +128,7 @@ export function deployments(items) {
       more.standby_reason && dim(`no more standbys: ${more.standby_reason.message}`),
       ...Object.entries(outgoing).map(([other, left]) => el(".row.dim", name(`replacing ${other}`), dim(`${count(left)} left`))),
       old > 0 && serving_version && serving_version !== version && !isNamed(serving_version) && el(".row.dim", name(`serving ${serving_version}`)),
+      more.shared_cache && el(".row.dim", name(`cache ${more.shared_cache}`)),
       previous_version && previous_version !== serving_version && !isNamed(previous_version) && el(".row.dim", name(`previous ${previous_version}`)),
       ...others.map(earlier),
       ...attachments.flatMap(attachment),

@@ -113,6 +113,7 @@ export function explanation({ start, decisions, seconds: taken, others, delays }
       ...further.map(([title, version]) => fact("With", `${title} = ${version}`)),
       fact("Reloading", start.next_version && `to ${start.next_version}`), fact("Reloaded", start.reloaded_at && clock(start.reloaded_at)),
       fact(further.length ? "Farthest copy" : "Copy was", SOURCES[start.source]), fact("Runtime", start.runtime), fact("Endpoint", start.endpoint),
+      fact("Further ports", Object.entries(start.ports ?? {}).map((each) => each.join(" ")).join(", ")),
       fact("Priority", (start.priority || start.preemptible) && phrases(`${start.priority}`, start.preemptible && "preemptible")),
       fact("Now", progress && `${doing(progress)}, ${bytes(progress.done_bytes)} of ${bytes(progress.total_bytes)}`)),
     start.members.length > 0 && section("Members", ...start.members.map((each) => member(each, isHere))),
