@@ -82,6 +82,9 @@ RUNTIMES = {
         "ready": {"stdout": "ready"},
     },
     "caching": shell("echo kept > {cache_dir}/kernel; echo ready; exec sleep 600"),
+    "by-name": shell(
+        "cat {hub_cache}/models--org--model/snapshots/*/texts/notes.txt; echo ready; exec sleep 600"
+    ),
     "broken": shell("echo out of memory >&2; exit 3"),
     "missing": {"command": ["no-such-server"]},
     "mute": shell("echo not ready >&2; exec sleep 600", ready_timeout=1),
@@ -165,6 +168,16 @@ def test_further_ports_are_listed_and_stay_claimed_after_a_restart_of_the_agent(
     eventually(lambda: {start.id: start.ports for start in client.endpoints("ported")} == further)
     client.delete_deployment("ported")
     assert reaches(client, listed[0], State.STOPPED).ports == {}
+
+
+def test_a_file_from_the_hub_lies_where_the_hub_has_it(cluster, client, tmp_path):
+    (tmp_path / "notes.txt").write_text("pinned\n")
+    (file,) = client.publish("local:1", tmp_path, warm=0).files
+    source = f"hf://org/model@{'1' * 40}/texts/notes.txt"
+    client.save_version("fetched:1", [(file.path, file.bytes, file.sha256)], published_from=source, warm=0)
+    (start,) = run_replicas(cluster, "fetched:1", runtime="by-name")
+    assert client.logs(start.id).text == "pinned\nready\n"
+    client.stop([start.id])
 
 
 def test_a_server_gets_its_facts_and_params_as_text_and_no_secret(cluster, client, version):
