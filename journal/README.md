@@ -163,6 +163,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [old_releases_cross_the_link_whole](bugs/old_releases_cross_the_link_whole.md) | Each old release crossed a site's link whole before it was evicted |
 | [passes-without-a-record](passes-without-a-record.md) | Ending the pass of a token that nobody knows | Passes [now last minutes](bugs/pass_outlives_a_revocation.md) |
 | [publishing-among-many-sites](publishing-among-many-sites.md) | Short looks at the origin, and shared writes of the register | |
+| [fleet-in-a-file](fleet-in-a-file.md) | `apply` as a client, files that are cut short, its times, and restarts that make no release | |
+| [provenance-and-signatures](provenance-and-signatures.md) | Where a version's source is kept, and hashing the bytes for a signature | |
 
 ## Testing
 

@@ -218,10 +218,8 @@ async def check_stored(stores: Stores, manifest: Manifest, key: Key) -> None:
             yield b"".join([each async for each in stores.read(file, start, min(step, file.bytes - start))])
 
     async def check(file: FileEntry) -> None:
-        if await signature.check(file.path, file.bytes, parts(file), file.chunk_bytes) != (
-            file.sha256,
-            file.digest,
-        ):
+        seen = await signature.check(file.path, file.bytes, parts(file), file.chunk_bytes)
+        if seen != (file.sha256, file.digest):
             raise _refusal(file.path, "is saved with the checksums of other bytes than were signed")
 
     files = {file.path: file for file in manifest.files}
