@@ -3,6 +3,8 @@
 import base64
 import hashlib
 import json
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -70,6 +72,19 @@ async def test_a_version_that_states_the_signed_hash_for_other_bytes_is_refused(
     for lie in (replace(wrong, sha256=right[-1].sha256), replace(right[-1], digest=wrong.digest)):
         with pytest.raises(WeightlineError):
             await check_stored(origin.reader(), manifest_of([*right[:-1], lie]), read_key(key))
+
+
+async def test_the_signed_bytes_must_be_those_that_machines_would_accept(origin, model, key):
+    """A store could serve one file to this check, and to machines another that has the manifest's digest."""
+    *others, weights = await upload(str(model), origin.writer())
+
+    async def read(file, start, length):
+        yield Path(model, file.path).read_bytes()[start : start + length]
+
+    await check_stored(Mock(read=read), manifest_of([*others, weights]), read_key(key))
+    forged = manifest_of([*others, replace(weights, digest=others[0].digest)])
+    with pytest.raises(WeightlineError, match="checksums of other bytes"):
+        await check_stored(Mock(read=read), forged, read_key(key))
 
 
 @pytest.mark.parametrize("curve", [ec.SECP256R1, ec.SECP384R1, ec.SECP521R1])
