@@ -60,7 +60,9 @@ async def _cause_of(call: Awaitable[object]) -> str | None:
 
 
 async def _view(site: SimulatedSite, name: str) -> VersionView:
-    return await site.call(lambda api: calls.get_version(api, name, SimpleNamespace(headers={})))
+    return await site.call(
+        lambda api: calls.get_version(api, name, calls.LatestQuery(), SimpleNamespace(headers={}))
+    )
 
 
 async def _lose_everything(site: SimulatedSite, backup: bytes) -> None:

@@ -139,7 +139,11 @@ class SharedNames:
 
     async def show(self, site: SimulatedSite, name: str) -> None:
         with self._known_by_now(site, [name]):
-            self._see(await site.call(lambda api: calls.get_version(api, name, SimpleNamespace(headers={}))))
+            self._see(
+                await site.call(
+                    lambda api: calls.get_version(api, name, calls.LatestQuery(), SimpleNamespace(headers={}))
+                )
+            )
 
     @contextmanager
     def _known_by_now(self, site: SimulatedSite, names: Iterable[str]) -> Iterator[None]:
