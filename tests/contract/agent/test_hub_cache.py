@@ -4,13 +4,15 @@ import json
 import sys
 
 import pytest
+from huggingface_hub import snapshot_download, try_to_load_from_cache
 
 from tests.support.agent.confined import home, write
 from tests.support.agent.launcher import Launcher, launcher
-from weightline.agent.launcher.hub_cache import merged, update
+from weightline.agent.launcher.hub_cache import COPIES, merged, update
 from weightline.policy.agent import events
 from weightline.policy.agent.hub_layout import hub_entries
 from weightline.records.loads import MAIN, Goal, Wanted
+from weightline.records.machines import copy_folder
 from weightline.records.manifests import Manifest
 from weightline.records.starts import Start, StartSpec, State
 
@@ -73,10 +75,26 @@ async def test_names_follow_reloads_and_attachments_also_under_the_next_agent(ho
         stock(agent)
         await agent.move(start, Wanted(MAIN, "chat:2", 1))
         second = {"org/model": "chat:2", "chat": "chat:2"} | draft
-        assert await last_seen(agent, start) == first | second | {"lora": "lora:1"}
+        assert await last_seen(agent, start) == second | {"lora": "lora:1"}
         await agent.detach(start, "lora:1")
         await agent.attach(start, "chat:tuned")
         assert await last_seen(agent, start) == second
+
+
+async def test_a_reload_finds_the_old_weights_under_no_name(home):
+    async with launcher(home, {"r": runtime(home)}) as agent:
+        stock(agent)
+        start = await agent.run("r", "chat:1")
+        await agent.move(start, Wanted(MAIN, "chat:tuned", 1))
+        assert await last_seen(agent, start) == {"chat": "chat:tuned"}
+
+
+def test_a_tag_that_looks_like_a_commit_is_a_revision_too(tmp_path):
+    update(str(tmp_path), {}, hub_entries(f"chat:{OLD}", {}))
+    write(tmp_path / COPIES / copy_folder(f"chat:{OLD}") / "w", "weights")
+    for revision in OLD, "main":
+        assert try_to_load_from_cache("chat", "w", tmp_path, revision)
+        assert snapshot_download("chat", revision=revision, cache_dir=tmp_path, local_files_only=True)
 
 
 async def test_a_prestarted_process_finds_nothing_until_it_is_given_its_copy(home):

@@ -211,7 +211,8 @@ class Loader:
             coming, attached = (
                 [each for key, each in loads if bool(key[0]) is named] for named in (False, True)
             )
-            own = [*coming, self._main_in_hub, *self._further_in_hub] if coming or self._main else []
+            # A hook that found the old weights by a name would leave them in service as the new version.
+            own = [*(coming or [self._main_in_hub]), *self._further_in_hub] if coming or self._main else []
             before, self._hub = self._hub, hub_cache.merged([*own, *attached])
             hub_cache.update(view.STAGE + HUB, before, self._hub)
 

@@ -19,7 +19,9 @@ def hub_entries(copy: str, sources: Mapping[str, str]) -> dict[str, str]:
     """
     name, _, tag = version_of(copy).rpartition(":")
     found = _SOURCE.fullmatch(sources.get(version_of(copy), ""))
-    aliases = [(name, sha1(copy.encode()).hexdigest(), "")] if re.fullmatch(_ID, name) else []
+    # The hub's client looks for a revision of 40 hexadecimal digits only among the commits.
+    made_up = tag if re.fullmatch("[0-9a-f]{40}", tag) else sha1(copy.encode()).hexdigest()
+    aliases = [(name, made_up, "")] if re.fullmatch(_ID, name) else []
     entries = {}
     for repo, commit, within in (*aliases, *([found.groups()] if found else ())):
         folder = f"models--{repo.replace('/', '--')}"
