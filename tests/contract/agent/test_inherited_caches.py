@@ -1,14 +1,17 @@
 """A release begins with a copy of an earlier one's `{cache_dir}`, and gives nothing back to it."""
 
+import errno
 import os
 import shutil
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from tests.support.agent.confined import shell
+from tests.support.agent.confined import shell, write
 from tests.support.agent.launcher import kill_servers, launcher, marked, until
 from weightline.agent.launcher.caches import Caches
+from weightline.agent.launcher.shared_caches import SharedCaches
 from weightline.policy.agent.events import CachesFound, PrestartEnded, ServerExited, ServerLaunched
 from weightline.records.loads import MAIN, Load, Wanted
 from weightline.records.starts import Start, StartSpec, State
@@ -51,6 +54,20 @@ async def test_a_copy_that_fails_a_server_is_not_made_again(home):
         await agent.next(failed := agent.launch("r", "m:2", cache_from="m:1"), ServerExited)
         await until(lambda: not Path(agent.seen(failed, ServerLaunched)[0].cache_dir).exists())
         assert await agent.output(await agent.run("r", "m:2", cache_from="m:1")) == "ready\n"
+
+
+async def test_a_shared_cache_is_mixed_with_no_other_and_needs_its_room_only_once(home, monkeypatch):
+    async def fetch(_self, _cache, files: Path, _patience_s) -> bool:
+        write(files / "shared", "kernel")
+        monkeypatch.setattr(shutil, "copyfile", Mock(side_effect=OSError(errno.ENOSPC, "the disk is full")))
+        return True
+
+    monkeypatch.setattr(SharedCaches, "_fetch", fetch)
+    async with launcher(home, engine(inherit_cache=True)) as agent:
+        await agent.run("r")
+        await until(lambda: is_reported(agent))
+        agent.servers._caches._shared = SharedCaches(Mock(), Mock(), Mock(), 1000)
+        assert await agent.output(await agent.run("r", "m:2", cache_from="m:1")) == "shared\nready\n"
 
 
 async def test_a_copy_keeps_times_and_links_reads_nothing_outside_and_obeys_the_cap(tmp_path):

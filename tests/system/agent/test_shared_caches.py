@@ -71,6 +71,22 @@ def test_later_replicas_begin_with_the_cache_until_it_is_retired_and_no_other_re
     assert "compiled" in client.logs(add_replica(client, "chat").id).text
 
 
+def test_a_cache_that_was_withdrawn_can_be_shared_again(lab, client):
+    deploy(lab, client, "again")
+    client.retire(client.share_cache("again").shared_cache)
+    assert client.share_cache("again").shared_cache == client.share_cache("again").shared_cache
+    assert "cached" in client.logs(add_replica(client, "again").id).text
+
+
+def test_a_cache_may_go_only_where_every_version_of_its_release_may(lab, client):
+    publish(lab, "open:1", warm=0, allow_guest=["far"])
+    publish(lab, "draft:1", warm=0)
+    given = {"runtime": "engine", "with_versions": {"draft": "draft:1"}, "drain_s": 0}
+    client.wait_for_deployment(client.scale("open", "open:1", 1, **given))
+    cache = client.get_version(client.share_cache("open").shared_cache)
+    assert not cache.allow_guest
+
+
 def test_a_replica_compiles_for_itself_while_the_origin_is_silent(lab, client):
     deploy(lab, client, "alone")
     client.share_cache("alone")

@@ -76,12 +76,18 @@ class Caches:
         return f"{self.root}/cache-of-{quote(runtime, safe='')}/{copy_folder(version)}{suffix}"
 
     async def prepare(
-        self, start_id: str, first: str, version: str, ancestor: str | None, contents: str | None
+        self,
+        start_id: str,
+        first: str,
+        version: str,
+        ancestor: str | None,
+        contents: str | None,
+        shared: Path | None = None,
     ) -> str:
         """Makes and holds the folder, or one that takes its place, and returns that. Raises OSError.
 
-        A new one begins as a copy of the ancestor, unless a server has failed on such a copy. The files
-        under `contents` are then copied into it.
+        A new one is `shared`, which is moved. Else it begins as a copy of the ancestor, unless a server has
+        failed on such a copy. The files under `contents` are then copied into it.
         """
         async with self._turn:
             found = await in_thread("cache", _succession, first)
@@ -90,7 +96,9 @@ class Caches:
                 folder = next(name for name in names if name not in found)
                 self._uses[folder] = _Use(is_vouched_for=True)
                 older = await in_thread("cache", _succession, ancestor) if ancestor else []
-                if not self._has_failed_on(first) and (source := await self._first_fit(older, version)):
+                if shared:
+                    await in_thread("cache", _move, shared, Path(folder))
+                elif not self._has_failed_on(first) and (source := await self._first_fit(older, version)):
                     await in_thread("cache", self._inherit, Path(source), Path(folder))
             self.hold(start_id, folder, False)
             await in_thread("cache", self._prepare, Path(folder), contents and Path(contents))
@@ -257,6 +265,11 @@ def _succession(first: str) -> list[str]:
 
 def _succeeds(folder: str, first: str) -> bool:
     return bool(re.fullmatch(rf"{re.escape(first)}({_FILLED_FROM}\d{{1,6}})?", folder))
+
+
+def _move(shared: Path, folder: Path) -> None:
+    folder.parent.mkdir(exist_ok=True)
+    shared.rename(folder)
 
 
 def _fill(folder: Path, contents: Path) -> None:

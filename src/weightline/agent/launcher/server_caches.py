@@ -140,9 +140,7 @@ class ServerCaches:
             else nullcontext()
         )
         async with given as shared:
-            return await self._caches.prepare(
-                start.name, own, start.spec.version, ancestor, contents or shared
-            )
+            return await self._caches.prepare(start.name, own, start.spec.version, ancestor, contents, shared)
 
 
 def _kernels_in_home() -> tuple[str, ...]:

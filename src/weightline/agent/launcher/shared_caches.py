@@ -41,7 +41,7 @@ class SharedCaches:
     @asynccontextmanager
     async def fetched(
         self, start_id: str, folder: str, caches: Caches, patience_s: float
-    ) -> AsyncIterator[str | None]:
+    ) -> AsyncIterator[Path | None]:
         """Gives the files that the folder is to begin with, if any. Starts that share it fetch them once."""
         if (cache := self._cache_of(start_id)) is None:
             yield None
@@ -50,7 +50,7 @@ class SharedCaches:
             files = caches.incoming / os.urandom(8).hex()
             try:
                 is_there = await caches.is_unmade(folder) and await self._fetch(cache, files, patience_s)
-                yield str(files) if is_there else None
+                yield files if is_there else None
             finally:
                 await in_thread("cache-share", shutil.rmtree, files, True)
 
