@@ -52,7 +52,8 @@ async def test_an_address_that_was_given_is_missed_too_unless_it_is_translated(t
 
 @pytest.mark.parametrize("holder", ["the unreadable process", "a stranger"])
 def test_an_unreadable_process_vouches_for_no_stranger_on_the_port(monkeypatch, holder):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
+    # On every address, so that no other program has the same port on another one.
+    with socket.create_server(("", 0)) as listener:
         server = subprocess.Popen(
             [sys.executable, "-c", "input()"], stdin=subprocess.PIPE, pass_fds=[listener.fileno()]
         )

@@ -33,10 +33,16 @@ def test_a_process_works_and_ends_while_its_log_is_blocked():
 def test_what_waits_is_bounded_and_every_dropped_line_is_counted():
     with chatty() as process:
         assert process.stdout.readline() == "done\n"
-        kept = 0
-        while (message := json.loads(process.stderr.readline())["message"]).startswith(f"{kept} "):
-            kept += 1
-    assert 1_000 < kept < LINES and message.startswith(f"dropped {LINES - kept} lines")
+        # The writer may fall behind and catch up before the pipe is full, so there can be several gaps.
+        kept = dropped = 0
+        while kept + dropped < LINES:
+            first, second, *_ = json.loads(process.stderr.readline())["message"].split()
+            if first == "dropped":
+                dropped += int(second)
+            else:
+                assert int(first) == kept + dropped
+                kept += 1
+    assert 1_000 < kept < LINES and kept + dropped == LINES
 
 
 def test_the_last_line_is_written_before_the_exit():

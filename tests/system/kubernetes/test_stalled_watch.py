@@ -24,7 +24,7 @@ def scene(up: Up, tmp_path: Path) -> Iterator[Scene]:
         publish(cluster, "small:1", 50_000, warm=0)
         plane.kubectl("create", "serviceaccount", "gate")
         plane.kubectl("create", "rolebinding", "own", "--clusterrole=cluster-admin", ACCOUNT)
-        for kind in ("nodes", "pods"):
+        for kind in ("nodes", "pods", "persistentvolumes"):
             plane.kubectl("create", "clusterrole", kind, "--verb=list,watch", f"--resource={kind}")
             plane.kubectl("create", "clusterrolebinding", kind, f"--clusterrole={kind}", ACCOUNT)
         as_gate, token = copy.copy(plane), plane.kubectl("create", "token", "gate").strip()
