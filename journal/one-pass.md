@@ -16,3 +16,20 @@ A check counts for a launch, a mount, a hook or a container only if it began aft
 The state machine does not guess what was carried, but is told. Otherwise a file system with no sound lease would have had its second read judged as late whenever it took longer than the first, and been read a third time.
 
 **Cost.** Rot between the read and the launch is no longer seen. That time is at most 10 s, or the length of the read, which is how old the first block of any check has always been.
+
+## Reading a fetch back
+
+With one check, a cold start still read the whole copy after its fetch. Trusting the fetch's own hashes would have saved that, but lets a server read blocks that nobody has seen on the disk.
+
+| Option | Verdict |
+|---|---|
+| Write through the cache, and read each range directly after its write-back | It would keep a slow disk from holding up peers. But a write lease allows one open file, and being direct is a property of that. Without the lease nothing shows a foreign writer |
+| The same, but drop each range from the cache and read it in again | It keeps the lease, and pays for fresh pages twice. Not built |
+| Read each file back once it is whole | Eight stripes end their last files together, and a model of one file gains nothing |
+| **Write each chunk directly and read it back, in the thread that received it** | Chosen. It is one function, below every source of bytes: peers, the origin and rebuilds. It also needs no thread for the write-back |
+
+- **The switch comes in mid-fetch.** Guidance often begins a fetch a moment before the orders name its start, and warming does so long before. So the fetch marks each chunk that it has read back, and the pin's pass reads the other blocks. A later request gets a fresh set of marks.
+- **A file's tail** is padded to its sector, and the file is cut back before that chunk is read.
+- **Peers** that keep step are handed each chunk in memory. Plain chunks from the origin had been left for them to read from the cache, which would now be the disk, so those are copied.
+- **Whether the reads were direct** is tried afterwards, since ext4 with `data=journal` agrees and uses the cache. Btrfs cannot be tried that way, and gets the single read after the fetch.
+- **Wrong guess.** A check that only a fetch has read for does for the cache and for the disk, and at first stayed so until an inspection had ended. The simulation found an inspection that was cancelled after reading the rest through the cache, whose blocks then counted for a direct reader.

@@ -142,6 +142,11 @@ def is_local(descriptor: int) -> bool:
     return _file_system(descriptor) in (_TMPFS, _EXT4, _XFS, _BTRFS)
 
 
+def takes_direct_writes(descriptor: int) -> bool:
+    """Whether they go to the disk, in pieces of 4 KiB, and `bypass_cache` can show that."""
+    return _file_system(descriptor) in (_EXT4, _XFS) and os.fstatvfs(descriptor).f_bsize <= 4096
+
+
 def _file_system(descriptor: int) -> int:
     status = (ctypes.c_long * 32)()
     check("fstatfs", libc.fstatfs(descriptor, status))
@@ -263,6 +268,10 @@ def bypass_cache(descriptor: int) -> bool:
         # A disk cannot read one byte.
         return error.errno == errno.EINVAL
     return False
+
+
+def use_cache(descriptor: int) -> None:
+    libc.fcntl(descriptor, _F_SETFL, 0)
 
 
 def hides_disk(descriptor: int) -> bool:

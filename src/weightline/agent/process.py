@@ -257,6 +257,8 @@ class Agent:
                 self._confirmations.call_off(action.version)
             case actions.SteerFetch():
                 self._storage.steer(action)
+            case actions.ReadBack():
+                self._storage.read_back(action)
             case actions.Inspect():
                 self._storage.inspect(action)
             case actions.LockPages():

@@ -14,8 +14,10 @@ typedef struct {
     _Atomic int64_t writers;  // How many threads are in a write, or wait to be.
     _Atomic int64_t is_withdrawn;
     _Atomic int64_t refusals;  // How often in a row `pages_take` has been of no use.
+    _Atomic(uint8_t *) read_back;  // If set, chunks are written directly. It has a byte for each that has been read back.
     uint8_t digest[HASH_BYTES];
     pthread_mutex_t writing;  // The file takes one write at a time, and threads would spin on its own lock.
+    _Atomic bool is_direct;  // Its descriptor bypasses the page cache. It is set under `writing`, and stays.
 } File;
 
 // How to reach a file. A path is opened for each use, so that nothing holds its space once it is deleted.
@@ -34,5 +36,6 @@ bool piece_matches(int64_t instructions, const File *file, int64_t index, const 
 // Takes a chunk list that matches.
 void file_learn(File *file, const uint8_t *chunk_list);
 
+// Gives -EBADMSG if the chunk is read back, and differs.
 int64_t chunk_write(File *file, const Place *place, int64_t index, const uint8_t *from);
 int64_t chunk_read(const File *file, const Place *place, int64_t index, uint8_t *into);

@@ -21,7 +21,7 @@ from weightline.transfer.context import TransferContext
 from weightline.transfer.copy import ArrivingCopy
 from weightline.transfer.descriptors import RETRY_S, is_shortage
 from weightline.transfer.dialing import prefetch
-from weightline.transfer.files import Handle, StoredFile
+from weightline.transfer.files import ArrivingFile, Handle, StoredFile
 from weightline.transfer.rebuild import Rebuild
 from weightline.transfer.routing import ORIGIN
 from weightline.transfer.stripe_events import Observed
@@ -109,6 +109,10 @@ class Fetch:
         self._rank = 2 if urgent else int(self._plan.awaited)
         for fetcher in self._fetchers:
             fetcher.set_awaited(self._rank > 0)
+
+    @property
+    def files(self) -> Mapping[str, ArrivingFile]:
+        return self._copy.files
 
     def work(self) -> CopyWork:
         now = time.monotonic()

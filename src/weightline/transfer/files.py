@@ -6,6 +6,7 @@ import os
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
+from functools import partial
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
@@ -15,7 +16,7 @@ from weightline.common.chunks import HASH_BYTES, Buffer, digest_of
 from weightline.common.files import unless_moved
 from weightline.records.manifests import FileEntry
 from weightline.transfer.descriptors import SPARE
-from weightline.transfer.native import Room, Shared, fields, library, pointer
+from weightline.transfer.native import Room, Shared, check, fields, library, pointer
 from weightline.transfer.wire import CHUNK_LIST, Keepalive
 
 _START_WRITING = 2
@@ -42,7 +43,7 @@ class NativeFile(Shared):
     """chunks.h's `File`."""
 
     _fields_ = [
-        *fields("bytes chunk_bytes held chunk_list writers is_withdrawn refusals"),
+        *fields("bytes chunk_bytes held chunk_list writers is_withdrawn refusals read_back"),
         ("digest", ctypes.c_ubyte * HASH_BYTES),
     ]
     whole = "File"
@@ -107,14 +108,8 @@ class StoredFile:
         if index == CHUNK_LIST:
             return self.chunk_list_bytes()
         into = room.reserve(self.piece_bytes(index))
-        place = [into], index * self.entry.chunk_bytes
-        if handle := self.handle:
-            with handle.reading() as descriptor:
-                count = os.preadv(descriptor, *place)
-        else:
-            count = self._with_descriptor(os.O_RDONLY, os.preadv, *place)
-        if count != len(into):
-            raise OSError(errno.EIO, "it has the wrong size", self.paths[-1])
+        read = partial(library().chunk_read, self.native.address)
+        SPARE.run(lambda: self.read_with(lambda place: check(read(place.address, index, room.address))))
         return into
 
     def read_range(self, offset: int, length: int) -> bytes:
@@ -165,11 +160,18 @@ class ArrivingFile(StoredFile):
         """The native threads fill this and `_map`."""
         self.leftovers: bytearray | None = None
         """Hashes of the bytes that were there already, until the chunk list says which are right."""
+        self.read_back: list[bytearray] = []
+        """For each `begin_reading_back`: the chunks that the disk has since given back as they were."""
         self._explain = explain
 
     @property
     def is_being_written(self) -> bool:
         return bool(self._native and self._native.writers)
+
+    def begin_reading_back(self) -> None:
+        """From now on, chunks are written past the page cache. It needs a `handle`."""
+        self.read_back.append(bytearray(self.chunk_count))
+        self.native.read_back = pointer(self.read_back[-1])
 
     def place(self) -> Place:
         return Place(self.handle or self.paths[0])

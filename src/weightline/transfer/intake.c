@@ -88,10 +88,11 @@ static Buffer *frame_for_followers(Intake *intake, int64_t index, Body body) {
     if (index == CHUNK_LIST) return NULL;
     if (!intake->flow) {
         int64_t accepted = exchange_wanted(crew->exchange, file->digest, index);
-        if (!accepted || !is_worth_encoding(&intake->sampler, file, accepted)) return NULL;
-        if (!own(intake, &intake->buffer, body.size)) return NULL;
-        body = encode(crew->instructions, body, accepted, intake->buffer->room, &intake->sampler);
-        if (body.encoding == PLAIN) return NULL;  // Copying it would cost as much as reading it back.
+        bool encodes = accepted && is_worth_encoding(&intake->sampler, file, accepted);
+        if (!(encodes || (accepted && file->is_direct)) || !own(intake, &intake->buffer, body.size)) return NULL;
+        if (encodes) body = encode(crew->instructions, body, accepted, intake->buffer->room, &intake->sampler);
+        if (body.encoding == PLAIN && !file->is_direct) return NULL;  // Copying it costs as much as reading the cache.
+        if (body.encoding == PLAIN) body.bytes = memcpy(intake->buffer->room, body.bytes, body.size);
     }
     intake->buffer->body = body;
     return intake->buffer;

@@ -25,6 +25,7 @@ _SIGNATURES = {
     "pump_queue": "i pipif",
     "pump_can_seal": "i ",
     "file_learn": "- pp",
+    "chunk_read": "i ppip",
     "exchange_announce": "i ppip",
     "crew_init": "- p",
     "crew_wait": "- pidd",
@@ -95,6 +96,8 @@ def check(result: int) -> int:
     """Raises OSError for a negative error number."""
     if result == -errno.ENODATA:
         raise OSError(errno.EIO, "it has the wrong size")
+    if result == -errno.EBADMSG:
+        raise OSError(errno.EIO, "it did not read back as it was written")
     if result < 0:
         raise OSError(-result, os.strerror(-result))
     return result

@@ -4,6 +4,7 @@ import mmap
 import os
 import signal
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 
@@ -14,7 +15,9 @@ from weightline.agent import kernel
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.leased_files import LeasedFile
+from weightline.agent.store.leases import Lease
 from weightline.agent.store.rereading import Pass, _inspect
+from weightline.agent.store.residency import BLOCK_BYTES
 from weightline.common.chunks import chunk_bytes_for, digest_of, hash_chunks
 from weightline.common.files import sync
 from weightline.common.rate_limiter import RateLimiter
@@ -100,6 +103,35 @@ def test_a_right_file_that_stood_in_during_the_read_proves_nothing_of_the_leased
 
     subject.check(Swapped)
     assert subject.check() == WRONG
+
+
+def adopt(subject: Subject, written: Lease, missed: tuple[int, ...] = ()) -> bool:
+    chunks = bytearray(chunk not in missed for chunk in range(-(-SIZE // CHUNK_BYTES)))
+    is_adopted = subject.leased.adopt(str(subject.path), written, hash_chunks(CONTENT, CHUNK_BYTES), chunks)
+    written.abandon()
+    return is_adopted
+
+
+@pytest.mark.parametrize(
+    ("missed", "read_bytes"),
+    [((), 0), ((0, 40), 2 * BLOCK_BYTES), ((SIZE // CHUNK_BYTES,), SIZE % BLOCK_BYTES)],
+)
+def test_only_the_blocks_that_a_fetch_has_not_read_back_are_read(subject, missed, read_bytes):
+    assert adopt(subject, Lease(str(subject.path), writing=True), missed)
+    assert [subject.check(), subject.check()] == [(True, read_bytes, (PATH,)), CARRIED]
+
+
+@pytest.mark.parametrize("how", ["opened", "replaced"])
+def test_a_fetch_proves_nothing_of_a_file_that_another_program_has_touched(subject, how):
+    written = Lease(str(subject.path), writing=True)
+    if how == "opened":
+        with suppress(BlockingIOError):
+            os.open(subject.path, os.O_RDWR | os.O_NONBLOCK)
+        os.pwrite(written.fileno(), b"!", 0)
+    else:
+        subject.path.with_name("new").write_bytes(b"!" + CONTENT[1:])
+        subject.path.with_name("new").replace(subject.path)
+    assert not adopt(subject, written) and subject.check() == WRONG
 
 
 @pytest.mark.skipif(not can_mount(), reason="it needs root and loop devices")

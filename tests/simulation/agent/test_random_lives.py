@@ -160,7 +160,7 @@ def disturb_checks(scene: Scene, models: list, rng: Random) -> None:
         case 4:
             agent.rot_beneath(rng.choice(list(SIZES)))
         case 5:
-            agent.can_lease = rng.random() < 0.8
+            agent.can_lease, agent.page_cache_bytes = rng.random() < 0.8, rng.choice([0, 10_000 * MB])
         case 6:
             disturb(scene, models, rng)
 

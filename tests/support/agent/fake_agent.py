@@ -60,8 +60,10 @@ class LeasedRead:
 
     file: File
     began_at: float
-    from_disk: bool
+    from_disk: bool | None
+    """None if a fetch has read it back, and no inspection has taken that yet."""
     ended_at: float = inf
+    is_whole: bool = True
 
 
 @dataclass
@@ -158,6 +160,10 @@ class FakeAgent:
     """By job. Under 0 are those that an earlier agent's mapper has found to differ on the disk."""
     can_lock: bool = True
     can_lease: bool = True
+    page_cache_bytes: float = inf
+    """A larger copy is read back as it is fetched, if that is asked for."""
+    misses_writes: set[str] = field(default_factory=set)
+    """The digests whose next download leaves right pages over a wrong disk."""
     ignores_sigterm: bool = False
     notices: list[actions.AnnounceLeave] = field(default_factory=list)
     slow_preparations: list[events.LaunchPrepared] | None = None
@@ -192,6 +198,8 @@ class FakeAgent:
         """Mapped files that have been neither written nor dropped from memory since they were hashed."""
         self._disk_hashed_at: dict[File, float] = {}
         self.leased: dict[int, LeasedRead] = {}
+        self._reading_back: dict[int, dict[str, tuple[int, float]]] = {}
+        """By job and by path in the copy: the number, and the time of the order."""
         self._carried: dict[File, LeasedRead] = {}
         """What the latest inspection of each file took in place of a read."""
         self.offered: dict[str, tuple[str, ...]] = {}
@@ -260,6 +268,11 @@ class FakeAgent:
             match action:
                 case actions.Inspect():
                     self.inspections[action.job] = self._inspect(action)
+                case actions.ReadBack():
+                    copy = next(c for c in self.state.store.usage.copies.values() if c.job == action.job)
+                    if action.always or copy.manifest.bytes > self.page_cache_bytes:
+                        numbers = {path: (number, self.clock()) for path, number in action.leases.items()}
+                        self._reading_back.setdefault(action.job, {}).update(numbers)
                 case actions.LockPages():
                     self._to_lock.append(action)
                 case actions.CancelInspection():
@@ -743,7 +756,8 @@ class FakeAgent:
     def _fetch(self, order: actions.BeginFetch) -> Iterator[None]:
         paths = {f"{order.folder}/{entry.path}": entry for entry in order.files}
         at_hand = [self.disk.find(path) for source in order.local for path in source.paths]
-        downloaded = False
+        downloaded, asked = False, self._reading_back.setdefault(order.job, {})
+        read_back: dict[str, tuple[int, float]] = {}
         for path, entry in paths.items():
             file, right = self.disk.find(path), Weights(entry.bytes, entry.digest)
             if file is None:
@@ -775,21 +789,37 @@ class FakeAgent:
                     downloaded = True
                 self.disk.write(path, right)
                 self._rotted_at.pop(file, None)
+                is_direct = entry.path in asked and not is_local
+                if entry.digest in self.misses_writes:
+                    self.misses_writes.remove(entry.digest)
+                    if is_direct:
+                        self.disk.write(path, Weights(right.size, None))
+                        return self.tell(self._failure(order.job, order.folder))
+                    self.rotten.add(file)
+                if is_direct:
+                    read_back[path] = asked[entry.path]
             at_hand.append(file)
             if stored_list_bytes(entry):
                 self.disk.write(layout.chunk_list_path(entry.digest), bytes(stored_list_bytes(entry)))
         untouched = [path for path in paths if self.disk.find(path) not in self._intruded]
         self._hashed_at |= {self.disk.find(path): self.clock() for path in untouched}
-        resident = []
+        resident, checks = [], []
         for path in untouched:
             file, number = self.disk.find(path), order.mappings.get(paths[path].path)
-            if number and number not in self._unmapped and file not in self._squeezed:
+            if check := asked.get(paths[path].path):
+                if self.can_lease and check[0] not in self._unmapped:
+                    is_whole = read_back.get(path) == check
+                    self.leased[check[0]] = LeasedRead(file, check[1], None, self.clock(), is_whole)
+                    checks.append(check[0])
+            elif number and number not in self._unmapped and file not in self._squeezed:
                 self.mapped[number] = file
                 self._proven.add(file)
                 resident.append(number)
         spare_bytes = self.disk_is_slow * 2 * self.memory_bytes
         stamps = self.disk.stamps(untouched)
-        return self.tell(events.Fetched(order.job, stamps, spare_bytes, tuple(resident), downloaded))
+        return self.tell(
+            events.Fetched(order.job, stamps, spare_bytes, tuple(resident), downloaded, (*checks,))
+        )
 
     def _can_make(self, digest: str, recipe: Recipe) -> bool:
         def is_right(digest: str) -> bool:
@@ -827,8 +857,8 @@ class FakeAgent:
         cold, reads, carried = {}, {}, {}
         for path in before:
             file, number = self.disk.find(path), order.leases.get(path)
-            if (read := self.leased.get(number)) and read.file is file:
-                assert read.from_disk == order.from_disk, "the cache and the disk stood in for each other"
+            if (read := self.leased.get(number)) and read.file is file and read.is_whole:
+                assert read.from_disk in (order.from_disk, None), "the cache stood in for the disk"
                 verdicts[path], carried[path] = (file, True), read
                 continue
             if file and number and number not in self._unmapped and self.can_lease:
@@ -845,6 +875,8 @@ class FakeAgent:
         for path, read in (reads | carried).items():
             if verdicts[path][1] and self.leased.get(order.leases[path]) is not read:
                 verdicts[path], _ = self._hash(order, path), carried.pop(path, None)
+            if read.from_disk is None:  # The same read has gone on with the other files.
+                read.ended_at, read.from_disk = read.ended_at + self.clock() - began_at, order.from_disk
             read.ended_at = min(read.ended_at, self.clock())
         self._carried |= {file: carried.get(path) for path, (file, _) in verdicts.items()}
         if not order.from_disk:

@@ -141,6 +141,31 @@ def warm(up, tmp_path, monkeypatch):
         yield made
 
 
+@pytest.fixture
+def far(up, tmp_path, monkeypatch):
+    """Its fetch takes 3 s."""
+    with ExitStack() as mounts:
+        yield Machine(up, tmp_path, mounts, monkeypatch, link_bytes_per_s=SIZES["weights"] // 3)
+
+
+def test_a_direct_runtime_has_its_copy_read_once_for_each_start_and_rot_is_still_repaired(far):
+    machine, size, device = far, SIZES["weights"], far.disk.folder.stat().st_dev
+
+    def reads_of_the_disk() -> float:
+        return 512 * int(Path(f"/sys/dev/block/7:{os.minor(device)}/stat").read_text().split()[2]) / size
+
+    earlier = reads_of_the_disk()
+    machine.run_and_stop("direct")
+    # Its fetch may have begun a moment before the start came. The server's own read is the second.
+    assert machine.metric("reread_bytes_total") < size / 2 and 2 <= reads_of_the_disk() - earlier < 2.2
+    before = machine.metric("reread_bytes_total")
+    machine.run_and_stop("direct")
+    assert machine.metric("reread_bytes_total") - before == size + 2 * SIZES["notes"]
+    machine.rot()
+    machine.run("direct")
+    assert machine.metric("damaged_files_total") == 1
+
+
 @pytest.mark.parametrize("agent_dies", [False, True])
 def test_a_server_runs_on_locked_pages_before_a_rotten_disk_is_read_and_never_meets_it(warm, agent_dies):
     warm.rot()

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan, Recipe
 from weightline.records.reports import CopyWork
-from weightline.transfer.files import Handle
+from weightline.transfer.files import ArrivingFile, Handle
 from weightline.transfer.service import Fetch, Transfers
 from weightline.transfer.stripes import Allowance
 
@@ -45,6 +45,9 @@ class Fetches:
     def update(self, plan: FetchPlan | None, urgent: bool) -> None:
         for tree, fetch in self._by_tree.items():
             fetch.update(self._plan_of(tree, plan), urgent)
+
+    def file(self, digest: str) -> ArrivingFile:
+        return next(fetch.files[digest] for fetch in self._by_tree.values() if digest in fetch.files)
 
     def work(self) -> CopyWork:
         own, *shares = works = [fetch.work() for fetch in self._by_tree.values()]

@@ -5,7 +5,7 @@ import errno
 import logging
 import os
 import stat
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import islice
@@ -18,11 +18,12 @@ from weightline.agent.store.disk import Disk
 from weightline.agent.store.fetches import Fetches
 from weightline.agent.store.head_start import HeadStart
 from weightline.agent.store.importing import import_files
+from weightline.agent.store.leased_files import LeasedFile
 from weightline.agent.store.leases import Lease, lease_largest, release
 from weightline.agent.store.residency import FetchedFile, Residency
 from weightline.common.threads import in_thread, try_to_start
 from weightline.policy.agent import layout
-from weightline.policy.agent.actions import BeginFetch, SteerFetch
+from weightline.policy.agent.actions import BeginFetch, ReadBack, SteerFetch
 from weightline.policy.agent.events import Fetched, Stamps
 from weightline.policy.footprint import SMALL_FILE_BYTES, stored_list_bytes
 from weightline.records.manifests import FileEntry
@@ -77,9 +78,12 @@ class Filling:
         self._done_bytes = self._total_bytes - sum(file.bytes for file in order.files)
         self._copied_bytes = 0
         self._leases: dict[str, Lease] = {}
+        self._takes_direct_writes = False
+        self._checks: dict[str, tuple[int, LeasedFile]] = {}
+        """By digest: the files to read back, each with its number."""
         self._fetch: Fetches | None = None
         self._thread: asyncio.Future[Any] | None = None
-        self._copying = self._cancelled = False
+        self._copying = self._cancelled = self._is_finishing = False
         self._wanted_bytes = sum(file.bytes for file in order.files)
         room_bytes = self._wanted_bytes - order.short_bytes
         self.head_start = HeadStart(disk.root, room_bytes) if order.short_bytes else None
@@ -100,6 +104,20 @@ class Filling:
         if self._fetch:
             self._fetch.update(steering.plan, steering.urgent)
 
+    def read_back(self, order: ReadBack, leased: dict[int, LeasedFile]) -> None:
+        """Adds the order's files to `leased`, unless it is enough to leave them in the page cache."""
+        if self._is_finishing or not (order.always or self._total_bytes > host.available_memory_bytes()):
+            return
+        numbers = {d: order.leases[f.path] for d, f in self._firsts.items() if f.path in order.leases}
+        for digest, number in numbers.items():
+            self._checks[digest] = number, leased.setdefault(number, LeasedFile(self._firsts[digest]))
+        self._begin_reading_back(numbers)
+
+    def _begin_reading_back(self, digests: Iterable[str]) -> None:
+        if self._fetch and self._takes_direct_writes:
+            for digest in (digest for digest in digests if self._paths[digest] in self._leases):
+                self._fetch.file(digest).begin_reading_back()
+
     def admit_intruders(self) -> None:
         """Gives up the leases on files that another program is opening. That program waits until then."""
         for lease in self._leases.values():
@@ -116,6 +134,7 @@ class Filling:
         self._copied_bytes = self._done_bytes - done_before
         self.admit_intruders()
         fetch = self._begin_transfer()
+        self._begin_reading_back(self._checks)
         if self._mapped:
             start = self._residency.start_mapper
             asyncio.get_running_loop().call_later(START_MAPPER_AFTER_S, try_to_start, "memory", start)
@@ -124,13 +143,16 @@ class Filling:
             await self.head_start.wait()
         log.info("fetched %s", self.order.manifest.version)
         behind = is_behind(*fetch.backlog(), self._disk_bytes_per_s)
+        self._is_finishing = True
+        direct = {d: maps[-1] for d in self._checks if (maps := fetch.file(d).read_back)}
+        read_back = await self._in_thread(partial(self._hand_over, direct, chunk_lists)) if direct else ()
         stamps, resident = await self._in_thread(partial(self._finish, chunk_lists, behind))
         if len(self.order.files) > len(self._firsts):
             repeats = (file for file in self.order.files if file is not self._firsts[file.digest])
             self._done_bytes, self._copying = self._total_bytes - sum(file.bytes for file in repeats), True
             await self._in_thread(self._copy_repeats)
         early_bytes = await self._in_thread(self._prepare_early_pin) if behind else 0
-        return Fetched(self.order.job, stamps, early_bytes, resident, fetch.needs_source)
+        return Fetched(self.order.job, stamps, early_bytes, resident, fetch.needs_source, read_back)
 
     def cancel(self) -> None:
         self._cancelled = True
@@ -208,6 +230,9 @@ class Filling:
         unleased = {path: size for path, size in sizes.items() if path not in self._leases}
         is_early = bool(self._leases)
         self._leases |= lease_largest(unleased, str(disk.root), writing=True)
+        self._takes_direct_writes = all(
+            kernel.takes_direct_writes(each.fileno()) for each in islice(self._leases.values(), 1)
+        )
         if not is_early:
             self._allocate(sizes)
 
@@ -241,6 +266,21 @@ class Filling:
             for path, lease in self._leases.items():
                 if sizes[path] >= MIN_ALLOCATED_BYTES:
                     kernel.allocate(lease.fileno(), sizes[path])
+
+    def _hand_over(self, direct: Mapping[str, bytearray], chunk_lists: dict[str, bytes]) -> tuple[int, ...]:
+        """Ends the direct writes. Returns the numbers of the checks that have taken what was read back."""
+        numbers = []
+        for digest, chunks in direct.items():
+            lease, (number, leased) = self._leases[self._paths[digest]], self._checks[digest]
+            self._mapped.pop(digest, None)
+            has_read_disk = kernel.bypass_cache(lease.fileno())
+            kernel.use_cache(lease.fileno())
+            # What peers have read ahead into the cache was not read back.
+            os.posix_fadvise(lease.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            path = self._disk.path(self._paths[digest])
+            if has_read_disk and leased.adopt(path, lease, chunk_lists[digest], chunks):
+                numbers.append(number)
+        return tuple(numbers)
 
     def _finish(self, chunk_lists: dict[str, bytes], behind: bool) -> tuple[Stamps, tuple[int, ...]]:
         for digest, path in self._paths.items():

@@ -5,13 +5,17 @@ anybody can. Unlike `residency.py`, this says nothing of the pages in memory.
 """
 
 import os
+import re
 import threading
 from contextlib import suppress
 
 from weightline.agent import kernel
 from weightline.agent.store.leases import Lease, spare_leases
-from weightline.agent.store.residency import BlockHashes
+from weightline.agent.store.residency import BLOCK_BYTES, BlockHashes
 from weightline.records.manifests import FileEntry
+
+DIRECT_READ_S = 1.0
+"""How long a peer's read of the disk may keep a fetch's file open."""
 
 
 class LeasedFile:
@@ -38,6 +42,25 @@ class LeasedFile:
                     return self.refresh()
         self.drop()
         return False
+
+    def adopt(self, path: str, written: Lease, chunk_list: bytes, read_back: bytearray) -> bool:
+        """Takes the chunks that a fetch has read back under its write lease, if that has held until now."""
+        entry = self.proven.entry
+        with self.lock:
+            own = (
+                self._lease
+                if written.stop_writing(kernel.READ_LEASE, DIRECT_READ_S) and self.open(path)
+                else None
+            )
+            if not (own and os.path.sameopenfile(own.fileno(), written.fileno()) and written.intact):
+                self.drop()
+                return False
+            for run in re.finditer(b"\1+", read_back):
+                start, stop = (min(chunk * entry.chunk_bytes, entry.bytes) for chunk in run.span())
+                start, stop = start + -start % BLOCK_BYTES, stop - stop % BLOCK_BYTES * (stop < entry.bytes)
+                if start < stop:
+                    self.proven.learn(start, stop, chunk_list[self.proven.part(start, stop)])
+        return True
 
     def refresh(self) -> bool:
         """Returns False, and forgets every block, if the lease has gone."""

@@ -82,18 +82,19 @@ class Lease:
                 return True
         return self._read_disk or not kernel.is_local(self._descriptor)
 
-    def stop_writing(self) -> bool:
-        """Reopens the file read-only, under the same number. Returns whether this is still its only user.
+    def stop_writing(self, kind: int = kernel.WRITE_LEASE, wait_s: float = REOPEN_WAIT_S) -> bool:
+        """Reopens the file read-only, under the same number. Returns whether it then has that kind of lease.
 
         The kernel grants no read lease while a file is open for writing, and moves no lease between
         descriptors. So there is an instant without one, which the file's stamp covers.
         """
         if (before := self.release()) is None:
             return False
+        self._kind = kind
         with suppress(OSError):
             with open(f"/proc/self/fd/{self._descriptor}", "rb", buffering=0) as again:
                 os.dup2(again.fileno(), self._descriptor, inheritable=False)
-            give_up_at = time.monotonic() + REOPEN_WAIT_S
+            give_up_at = time.monotonic() + wait_s
             while not self.intact and time.monotonic() < give_up_at:
                 try:
                     kernel.take_lease(self._descriptor, self._kind)

@@ -118,6 +118,9 @@ class Storage:
     def steer(self, action: actions.SteerFetch) -> None:
         self._fillings[action.job].steer(action)
 
+    def read_back(self, order: actions.ReadBack) -> None:
+        self._fillings[order.job].read_back(order, self._leased)
+
     def inspect(self, order: actions.Inspect) -> None:
         self._inspections[order.job] = Pass(self._limiter, order.from_disk, order.gently, order.disk_age_s)
         mapped = {path: self._residency.file(n, order.files[path]) for path, n in order.mappings.items()}

@@ -272,6 +272,16 @@ class SteerFetch(Data):
     urgent: bool
 
 
+class ReadBack(Data):
+    """From now on, a fetch writes these files past the page cache, and reads each chunk back."""
+
+    job: int
+    leases: dict[str, int]
+    """By path in the copy: the numbers under which an Inspect finds what was read back."""
+    always: bool
+    """Otherwise only if the copy is larger than the memory that the machine has to spare."""
+
+
 class Inspect(Data):
     """Hashes `files`, then stamps every file of the copies. Answered by Inspected or InspectionFailed."""
 
@@ -476,6 +486,7 @@ Action = (
     | ConfirmElsewhere
     | CallOffConfirmation
     | SteerFetch
+    | ReadBack
     | Inspect
     | CancelInspection
     | LockPages

@@ -195,6 +195,8 @@ class Fetched(Data):
     """The numbers of the files whose pages are proven. The others are read before a pin."""
     downloaded: bool = False
     """Not all of it could be made from this machine's own files."""
+    read_back: tuple[int, ...] = ()
+    """The numbers from ReadBack that now have a lease."""
 
 
 class Flushed(Data):

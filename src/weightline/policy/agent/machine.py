@@ -316,6 +316,7 @@ class AgentState:
                 self.store.survey()
             case events.Fetched():
                 self.store.fetched(event, now)
+                self.verifier.checks.fetched(event, now)
             case events.Flushed():
                 self.store.flushed(event, now)
             case events.Failed():
@@ -465,12 +466,22 @@ class AgentState:
         self.memory.give_way()
         self.memory.give_back(lambda: self.holdings.versions(UNLAUNCHED))
         admitted = [hold for hold in admitted if hold.phase is Phase.WAITING]
+        self._read_back(admitted, now)
         first = {
             version: hold.began_at for hold in admitted for version in self._beneath.to_read_first(hold, now)
         }
         self._beneath.read(holds, first, self._withdrawn_in_use(pinned, withdrawn, now), now)
         due = self._due([*admitted, *(hold for hold in holds if hold.due)], now)
         self.verifier.advance({} if self.store.evictor.making_launch_room else due, wants.reread, now)
+
+    def _read_back(self, waiting: Iterable[Hold], now: float) -> None:
+        """Lets the fetches do the checks of the copies that servers will read from the disk."""
+        for hold in waiting:
+            for copy in filter(None, map(self.store.usage.copies.get, hold.pin.versions)):
+                if copy.stage is Stage.FETCHING and not copy.in_memory:
+                    is_direct = self._beneath.reading_of(hold).loading is Loading.DIRECT
+                    if is_direct or copy.manifest.bytes > self.memory.capacity_bytes:
+                        self.verifier.checks.read_back(copy, is_direct, now)
 
     def _versions_to_check(self) -> set[str]:
         """Those that a server, a hook or a container has yet to be given."""

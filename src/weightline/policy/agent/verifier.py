@@ -106,7 +106,7 @@ class Verifier:
         self._store = store
         self._memory = memory
         self._actions_due = actions_due
-        self._checks = Checks(actions_due)
+        self.checks = Checks(actions_due)
         self._scrub = Scrub(scrub_period_s)
         self._running: dict[Versions, _Inspection] = {}
         self._confirming: dict[str, _Inspection] = {}
@@ -199,7 +199,7 @@ class Verifier:
         for file in self._store.usage.by_digest.get(digest, ()):
             if file.whole:
                 self._store.unmap([file])
-                self._checks.drop([file])
+                self.checks.drop([file])
                 file.mark_read(-inf, file.stamp)
                 self._suspects[file], file.on_disk_at, self._suspected_at = None, -inf, now
                 # A pass that is under way may have read the file before it went wrong.
@@ -242,7 +242,7 @@ class Verifier:
             return (), ()
         copies, order = running.copies, running.order
         carried = {f: check for f, check in running.checks.items() if running.files[f][1] in event.carried}
-        is_in_time = self._checks.settle(running.checks, carried, running.began_at, now)
+        is_in_time = self.checks.settle(running.checks, carried, running.began_at, now)
         versions = tuple(copy.version for copy in copies)
         for file, (copy, path) in running.files.items():
             # A peer was served from the page cache, about which a right read of the disk says nothing.
@@ -313,9 +313,9 @@ class Verifier:
 
     def end_checks(self, unlaunched_versions: Callable[[], Collection[str]], now: float) -> None:
         """Call it before the store's work is ordered, since a lease keeps a deleted file's space."""
-        if self._checks:
+        if self.checks:
             wanted, copies = unlaunched_versions(), self._store.usage.copies
-            self._checks.keep_only(
+            self.checks.keep_only(
                 lambda c: c.version in wanted and copies.get(c.version) is c and not c.fault,
                 {file for running in self._running.values() for file in running.checks},
                 now,
@@ -414,7 +414,7 @@ class Verifier:
             self._store.unmap(files)
             for copy in copies:
                 copy.load_at = inf
-        carried = self._checks.for_hold(hold, files, from_disk, now)
+        carried = self.checks.for_hold(hold, files, from_disk, now)
         versions = tuple(copy.version for copy in copies)
         self._running[versions] = self._order(copies, files, now, from_disk, carried=set(carried))
 
@@ -553,7 +553,7 @@ class Verifier:
         folders = {copy.folder: copy.manifest for copy in copies}
         job, age_s = self._actions_due.new_job(), now - since if since < inf else None
         checks = {
-            file: self._checks.of(file, copy, from_disk, now)
+            file: self.checks.of(file, copy, from_disk, now)
             for file, (copy, _) in places.items()
             if carried is not None and file.mappable and not file.mapping
         }

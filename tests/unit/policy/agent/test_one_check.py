@@ -2,10 +2,12 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from random import Random
 
 import pytest
 
 from tests.support.agent.fake_agent import CARRIED_S, manifest_of
+from tests.support.agent.fake_disk import FakeDisk
 from tests.support.agent.fake_pods import ask, commit_claim
 from tests.support.agent.scene import MB, Scene, order
 from weightline.policy.agent import events, layout
@@ -178,3 +180,62 @@ def test_a_carried_check_answers_no_verify(scene):
     pinned.go_on()
     scene.settle(lambda: scene.agent.read_chores()[::-1])
     assert scene.agent.answers[0].damaged == ("m:1",)
+
+
+@pytest.fixture
+def cold(scene) -> Scene:
+    """The copy is on no disk, and larger than the page cache."""
+    scene.agent.lose_power(Random(1))
+    scene.agent.disk = FakeDisk()
+    scene.crash()
+    scene.settle()
+    scene.agent.page_cache_bytes = 100 * MB
+    scene.agent.fetched.clear()
+    return scene
+
+
+def test_a_fetch_that_is_read_back_is_the_check(cold, pin):
+    assert pin().finish(cold) and reads(cold) == 0 and not cold.agent.leased
+    cold.wait(60)
+    cold.settle()
+    assert reads(cold) == 0
+
+
+def test_a_write_that_the_disk_missed_is_fetched_again(cold, pin):
+    cold.agent.misses_writes.add("b")
+    assert pin().finish(cold) and cold.agent.fetched.count("b") == 2 and not cold.agent.rotten
+
+
+@pytest.mark.parametrize("fault", ["writer", "late"])
+def test_what_was_read_back_is_read_again_after_a_writer_or_for_a_late_launch(cold, pin, fault):
+    pinned = pin()
+    if fault == "writer":
+        cold.agent.write_through_mapping("a")
+    else:
+        cold.agent.corrupt("a", silently=True)
+        cold.wait(CARRIED_S + 0.1)
+    assert not pinned.finish(cold)
+
+
+def test_what_was_warmed_before_the_request_is_read(cold):
+    cold.want(MODEL)
+    while "a" not in cold.agent.fetched:
+        cold.agent.chores()[0]()
+    cold.wait(1)
+    assert server(cold, "direct").finish(cold) and cold.agent.hashed == ["a"]
+
+
+def test_a_long_read_of_the_shared_files_does_not_outlast_what_was_read_back(scene):
+    start = scene.queue(manifest_of("m:2", a=200 * MB, c=200 * MB), runtime="direct")
+    scene.settle(lambda: [*scene.agent.disk_chores(), *scene.agent.fetch_chores()])
+    scene.wait(100)
+    scene.settle()
+    scene.place(start)
+    scene.settle()
+    assert (scene.agent.launches[-1], scene.agent.hashed) == (start, ["a"])
+
+
+def test_a_copy_that_the_page_cache_holds_is_left_there():
+    scene = Scene(memory_bytes=300 * MB)
+    assert server(scene, "engine").finish(scene) and reads(scene) == 0
+    assert not any(scene.agent._carried.values())
