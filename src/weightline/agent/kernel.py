@@ -147,6 +147,19 @@ def takes_direct_writes(descriptor: int) -> bool:
     return _file_system(descriptor) in (_EXT4, _XFS) and os.fstatvfs(descriptor).f_bsize <= 4096
 
 
+def speed_cost(descriptor: int) -> str | None:
+    """What a store loses on this file system."""
+    if not is_local(descriptor):
+        return "no copy counts as resident, and every start reads its copy twice"
+    if not (takes_direct_writes(descriptor) or is_on_tmpfs(descriptor)):
+        return "a copy that is larger than memory is read once more after its fetch"
+    import re
+
+    if _file_system(descriptor) == _EXT4 and [*map(int, re.findall(r"\d+", os.uname().release))] < [6, 16]:
+        return "this kernel caches ext4 in small pages, which doubles a fetch's processor time"
+    return None
+
+
 def _file_system(descriptor: int) -> int:
     status = (ctypes.c_long * 32)()
     check("fstatfs", libc.fstatfs(descriptor, status))

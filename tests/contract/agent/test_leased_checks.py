@@ -135,7 +135,7 @@ def test_a_fetch_proves_nothing_of_a_file_that_another_program_has_touched(subje
 
 
 @pytest.mark.skipif(not can_mount(), reason="it needs root and loop devices")
-def test_nothing_is_carried_on_an_overlay(tmp_path):
+def test_nothing_is_carried_on_an_overlay_and_the_agent_says_so(tmp_path, caplog):
     with loop_disk(tmp_path / "mount", 64 << 20) as disk:
         layers = {name: disk.folder / name for name in ("lowerdir", "upperdir", "workdir")}
         for folder in (*layers.values(), merged := tmp_path / "merged"):
@@ -144,9 +144,24 @@ def test_nothing_is_carried_on_an_overlay(tmp_path):
         subprocess.run(["mount", "-t", "overlay", "overlay", "-o", options, merged], check=True)
         try:
             subject = Subject(merged, from_disk=False)
-            assert subject.check() == READ
+            assert subject.check() == READ and "every start reads its copy twice" in caplog.text
             with open(layers["upperdir"] / PATH, "r+b") as file:
                 file.write(b"!")
             assert subject.check() == WRONG
         finally:
             subprocess.run(["umount", "--lazy", merged], check=True)
+
+
+@pytest.mark.parametrize(
+    ("kind", "release", "warns"),
+    [("xfs", "5.15.0-91", False), ("ext4", "6.8-rc1", True), ("ext4", "6.16.2", False)],
+)
+def test_ext4_is_said_to_cost_speed_only_on_older_kernels(
+    tmp_path, caplog, monkeypatch, kind, release, warns
+):
+    if not can_mount(kind):
+        pytest.skip(f"it needs root, loop devices and mkfs.{kind}")
+    monkeypatch.setattr(os, "uname", lambda: os.uname_result(("Linux", "m0", release, "", "")))
+    with loop_disk(tmp_path / "mount", 320 << 20, kind) as disk:
+        Directory(str(disk.folder))
+    assert ("costs speed" in caplog.text) == warns

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from weightline.agent import trees
+from weightline.agent import kernel, trees
 from weightline.agent.store import files
 from weightline.common.files import sync, write_secret
 from weightline.policy.agent import layout
@@ -65,6 +65,8 @@ class Directory:
             if self._locked is not None:
                 os.close(self._descriptor)
             self._descriptor, self._locked = descriptor, _identity(descriptor)
+            if cost := kernel.speed_cost(descriptor):
+                log.warning("the file system under %s costs speed: %s; use XFS", self.root, cost)
         _make_folders(self.root)
         _drop_blobs(self.root)
 
