@@ -11,9 +11,11 @@ from tests.support.agent.fake_disk import FakeDisk
 from tests.support.agent.fake_pods import ask, commit_claim
 from tests.support.agent.scene import MB, Scene, order
 from weightline.policy.agent import events, layout
+from weightline.records.custody import CustodyOrders, Read
 from weightline.records.loads import MAIN, Goal
 from weightline.records.reports import Phase
 from weightline.records.starts import Member
+from weightline.records.versions import Archived
 
 MODEL, OTHER = manifest_of("m:1", a=200 * MB, b=200 * MB), manifest_of("other:1", o=100)
 
@@ -239,3 +241,16 @@ def test_a_copy_that_the_page_cache_holds_is_left_there():
     scene = Scene(memory_bytes=300 * MB)
     assert server(scene, "engine").finish(scene) and reads(scene) == 0
     assert not any(scene.agent._carried.values())
+
+
+def test_damage_that_a_custodians_read_finds_ends_the_check(scene):
+    pinned = server(scene, "direct")
+    scene.agent.corrupt("a", silently=True)
+    read = Read(1, Archived.of(MODEL).identity, fresh=True)
+    scene.custody = CustodyOrders(held=("m:1",), reads={"m:1": read})
+    scene.send_orders()
+    (job,) = scene.agent.inspections
+    scene.settle(lambda: scene.agent.read_chores() if job in scene.agent.inspections else [])
+    pinned.go_on()
+    scene.settle(lambda: scene.agent.chores()[::-1])
+    assert not pinned.is_given()
