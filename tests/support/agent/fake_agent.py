@@ -258,9 +258,9 @@ class FakeAgent:
         launched, doubtful = [], []
         for start in event.starts if isinstance(event, Orders) else ():
             self._arrived_at.setdefault(start.name, next(self._moments))
-            self._asked_at.setdefault(start.name, self.clock())
+            self._asked_at.setdefault(start.server_id, self.clock())
             for wanted in event.wanted_by(start):
-                self._asked_at.setdefault((start.name, wanted.key), self.clock())
+                self._asked_at.setdefault((start.server_id, wanted.key), self.clock())
                 self._arrived_at.setdefault((start.name, wanted.key), next(self._moments))
         if isinstance(event, events.VolumeAsked):
             self._asked_at.setdefault(event.target, self.clock())
