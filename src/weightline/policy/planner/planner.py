@@ -177,6 +177,8 @@ class Planner:
             for machine, name in copies:
                 host, version = self._fleet.host(machine), self._index.version(name)
                 self._index.count_given(host, version, change, now)
+                if host.standbys:
+                    self._index.review_standbys(host)
                 if change > 0 and version in host.fetches:
                     self._warmer.make_way(host, now)
                 self._forget_if_gone(host, now)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tests.support.policy.attaching import AttachingFleet
 from tests.support.policy.deployments import LOAD_S, change, chat, crash, move, run_until
-from tests.support.policy.scheduling import Fleet, holding
+from tests.support.policy.scheduling import Fleet, holding, manifest
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
 from weightline.records.machines import Duty
@@ -286,3 +286,24 @@ def test_a_restart_replaces_the_standbys_too():
     fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), restart=True))
     fleet.run(10 * LOAD_S)
     assert len(serving(fleet)) == len(ready(fleet)) == 2 and before == fleet.ended.keys()
+
+
+@pytest.mark.parametrize("size", [1_400_000, 2_000_000])
+@pytest.mark.parametrize("machines", [1, 2])
+def test_the_disk_room_of_their_attachments_goes_to_a_start_and_stays_its_own(machines, size):
+    fleet = AttachingFleet(machines, 2, disk_bytes=2_500_000)
+    fleet.submit(commands.SaveVersion(manifest("wide:1", size=size), gpus=1, warm=0))
+    changes = DeploymentChanges("m:1", 1, standby=1, machines=machines, drain_s=0)
+    fleet.submit(commands.ChangeDeployment("chat", changes, create=True))
+    fleet.attach("all", "a:1")
+    fleet.run(10)
+    change(fleet, replicas=0)
+    fleet.run(10)
+    (standby,) = standbys(fleet)
+    assert fleet.catalog.bindings_on[standby.name]
+
+    fleet.stuck.update(fleet.catalog.machines)
+    (start,) = fleet.start("wide:1")
+    assert start.state is State.QUEUED
+    change(fleet, replicas=1)
+    assert not serving(fleet)

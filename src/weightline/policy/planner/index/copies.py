@@ -172,8 +172,15 @@ class CopyIndex:
 
     def review_standbys(self, host: MachineEntry) -> None:
         host.standbys = [each for each in self._state.starts_on[host.name].values() if each.is_dispensable]
+        host.given_to_standbys = [name for each in host.standbys for name in self.given_to(each)]
         self.fleet.reindex(host)
         self.fleet.room_changed(host)
+
+    def given_to(self, start: Start) -> list[str]:
+        """The copies that its attachments and its reload keep on its machine."""
+        bindings = self._state.bindings_on.get(start.replica_id, {}).values()
+        names = [name for each in bindings for machine, name in each.leases if machine == start.machine]
+        return [*names, start.reload.version] if start.reload else names
 
     def count_given(self, host: MachineEntry, version: VersionState, change: int, now: float) -> None:
         """Notes that a running server is to be given the version, or with -1 that it no longer is."""

@@ -97,6 +97,8 @@ class MachineEntry:
     """The size of its largest aligned block of free GPUs."""
     standbys: Sequence[Start] = ()
     """Those that are dispensable. Their GPUs are not among `busy_gpus`, but their copies are in `live`."""
+    given_to_standbys: Sequence[str] = ()
+    """A copy for each of their attachments and reloads."""
     idle_gpus: int | None = None
     """Its free GPUs on which no standby runs; None while it has no standby."""
     live: dict[VersionState, int] = field(default_factory=dict)
@@ -161,6 +163,7 @@ class MachineEntry:
     def pinned_without(self, leaving: Iterable[Start]) -> list[VersionState]:
         """The copies that would still be in use once these starts and its standbys had ended."""
         ending = Counter(name for start in (*leaving, *self.standbys) for name in start.spec.versions)
+        ending.update(self.given_to_standbys)
         return [version for version, starts in self.live.items() if starts > ending[version.name]]
 
 

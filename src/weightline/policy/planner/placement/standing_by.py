@@ -84,6 +84,5 @@ class StandingBy:
         )
         if isinstance(need, Reason) or host is None or not standby.is_dispensable:
             return False
-        return bool(filters.passing(self._fleet, need) & host.bit) and self._fleet.has_room(
-            host, need.versions
-        )
+        copies = (*need.versions, *map(self._index.version, self._index.given_to(standby)))
+        return bool(filters.passing(self._fleet, need) & host.bit) and self._fleet.has_room(host, copies)
