@@ -13,6 +13,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from http import HTTPStatus
+from typing import TypeVar
 
 from weightline.common.chunks import hash_chunks
 from weightline.origin.bad_spots import DISK_ERRORS, BadSpots
@@ -21,6 +22,9 @@ from weightline.origin.disk import ObjectFiles, etag_of
 from weightline.origin.http_server import Refusal
 from weightline.origin.layout import FILES, Kind, Record, StoredCopy, copies_in, data_key
 from weightline.origin.vetting import MAX_RECORD_BYTES
+
+K = TypeVar("K")
+V = TypeVar("V")
 
 ANSWER_S = 1.0
 """It answers after so long with the hashes that it has, so callers see progress and need no patience."""
@@ -48,24 +52,45 @@ class Checker:
         """By whether nobody waits: each read, and when it was last asked for."""
         self._hashed = OrderedDict[_Chunk, tuple[float, bytes]]()
         """When each chunk's last read began, and its hash."""
+        self._looked = OrderedDict[str, tuple[float, Seen]]()
+        """The same for each file's last look, by SHA-256."""
         self._lock, self._looking = threading.Lock(), threading.Semaphore(LOOKS_AT_ONCE)
 
-    def look(self, hashes: str, device: str) -> Seen:
+    def look(self, hashes: str, device: str, is_abandoned: Callable[[], bool]) -> Seen:
+        """Callers share each look at a file that began after they asked, so a long queue is soon served."""
         if not _LOOK.fullmatch(hashes):
             raise Refusal(HTTPStatus.BAD_REQUEST, f"name 1 to {FILES_A_LOOK} files by their SHA-256s")
+        asked_at, seen = time.monotonic(), Seen(device, {}, {})
         with self._looking:
-            folders = (f"{FILES}/{hashes[at : at + 64]}/" for at in range(0, len(hashes), 64))
-            listed = (each for folder in folders for each in self._disk.list(folder, "", sys.maxsize))
-            sizes, intact = {key: status.st_size for key, status in listed}, {}
-            for best, *_ in copies_in(sizes).values():
-                with suppress(OSError):  # The caller finds out why.
-                    if best.kind is not Kind.LINKED and (etag := self._etag_if_intact(best)):
-                        intact[best.key] = etag
-        return Seen(device, sizes, intact)
+            if is_abandoned():
+                raise ConnectionAbortedError
+            for sha256 in (hashes[at : at + 64] for at in range(0, len(hashes), 64)):
+                if not (found := self._looked.get(sha256)) or found[0] < asked_at:
+                    found = time.monotonic(), self._look_at(sha256)
+                    self._remember(self._looked, sha256, found)
+                seen.sizes.update(found[1].sizes)
+                seen.intact.update(found[1].intact)
+        return seen
 
-    def _etag_if_intact(self, copy: StoredCopy) -> str | None:
+    def _look_at(self, sha256: str) -> Seen:
+        listed = dict(self._disk.list(f"{FILES}/{sha256}/", "", sys.maxsize))
+        seen = Seen("", {key: status.st_size for key, status in listed.items()}, {})
+        for best, *_ in copies_in(seen.sizes).values():
+            with suppress(OSError):  # The caller finds out why.
+                if best.kind is not Kind.LINKED and (etag := self._etag_if_intact(best, listed[best.key])):
+                    seen.intact[best.key] = etag
+        return seen
+
+    def _remember(self, findings: OrderedDict[K, V], key: K, found: V) -> None:
+        with self._lock:
+            findings[key] = found
+            findings.move_to_end(key)
+            if len(findings) > REMEMBERED:
+                findings.popitem(last=False)
+
+    def _etag_if_intact(self, copy: StoredCopy, recorded: os.stat_result) -> str | None:
         key = copy.key if copy.kind is Kind.INLINE else data_key(copy.id)
-        (file, data), recorded = self._disk.open(key), self._disk.open(copy.key)[1]
+        file, data = self._disk.open(key)
         is_rewritten = int(data.st_mtime) > int(recorded.st_mtime)
         if data.st_size != copy.bytes or is_rewritten or self._bad_spots.is_unreadable(key, file.fileno()):
             return None
@@ -130,11 +155,7 @@ class Checker:
             found = began_at, hash_chunks(data, length)
             if is_ahead and began_at < self.fetched_at + FETCHING_S:
                 time.sleep(min((time.monotonic() - began_at) * (1 / AHEAD_SHARE - 1), ANSWER_S))
-            with self._lock:
-                self._hashed[chunk] = found
-                self._hashed.move_to_end(chunk)
-                if len(self._hashed) > REMEMBERED:
-                    self._hashed.popitem(last=False)
+            self._remember(self._hashed, chunk, found)
         finally:
             with self._lock:
                 del self._queued[is_ahead][chunk]

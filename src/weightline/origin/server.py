@@ -134,7 +134,7 @@ class StandIn:
         if bucket == STAND_IN_BUCKET and not key and request.command == "GET":
             return self._list(request, confined)
         if bucket == STAND_IN_BUCKET and key.startswith((LOOK, HASH)) and request.command == "GET":
-            return self._check(key, confined)
+            return self._check(request, key, confined)
         if bucket != STAND_IN_BUCKET or not KEY.fullmatch(key):
             raise _no_such_object()
         if _is_upload(request):
@@ -192,7 +192,7 @@ class StandIn:
             )
         return _xml("ListBucketResult", body)
 
-    def _check(self, call: str, confined: str | None) -> Reply:
+    def _check(self, request: Request, call: str, confined: str | None) -> Reply:
         def may_read(key: str) -> bool:
             return (is_data(key) or bool(copy_at(key))) and (
                 not confined or self._sight.may_read(confined, key)
@@ -200,7 +200,7 @@ class StandIn:
 
         if call.startswith(HASH):
             return Reply(200, msgpack.encode(self._checker.hash(call.removeprefix(HASH), may_read)))
-        seen = self._checker.look(call.removeprefix(LOOK), self._device)
+        seen = self._checker.look(call.removeprefix(LOOK), self._device, lambda: request.is_closed)
         if confined:
             self._sight.note_listed(confined, seen.sizes)
         return Reply(200, msgpack.encode(seen))

@@ -104,6 +104,8 @@ class CopyWork(Data):
     """The copy from which it is being rebuilt."""
     falls_back: bool = False
     """It was advised to rebuild, and needs whole chunks all the same."""
+    head_start: bool = False
+    """It has begun in the free space, and the rest of its room is still in doubt."""
 
     @property
     def eta_s(self) -> float | None:

@@ -4,7 +4,11 @@ import asyncio
 import os
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 from msgspec import msgpack
@@ -16,8 +20,10 @@ from weightline.common.chunks import hash_chunks
 from weightline.common.config import OriginAccess
 from weightline.controller.pass_holders import note_scope
 from weightline.origin import checker, layout
+from weightline.origin.bad_spots import BadSpots
 from weightline.origin.bucket import Gone
 from weightline.origin.checks import HASH, LOOK, Ask, Checks, Hashed, Haste
+from weightline.origin.disk import ObjectFiles
 from weightline.origin.examiner import Examiner
 from weightline.origin.machine_tokens import machine_token
 from weightline.origin.store import Origin
@@ -161,3 +167,22 @@ async def test_only_those_who_may_read_a_file_may_have_it_hashed(origin, file):
 async def test_a_malformed_call_is_refused(file, call):
     with pytest.raises(WeightlineError, match="400"):
         await file.reader.bucket.call(call)
+
+
+async def test_looks_that_wait_together_share_their_work_and_those_given_up_cost_none(origin, file, disk):
+    own = checker.Checker(ObjectFiles(Path(origin.config.dir)), BadSpots(), lambda _: None)
+    turns, arrived = own._looking, []
+    own._looking = MagicMock(__enter__=lambda _: arrived.append(1) or turns.acquire())
+    own._looking.__exit__.side_effect = lambda *_: turns.release()
+    look = partial(own.look, file.copy.sha256, "")
+    with ThreadPoolExecutor(100) as pool:
+        looks = [pool.submit(look, lambda: False) for _ in range(100)]
+        await asyncio.to_thread(eventually, lambda: len(arrived) == 100)
+        disk.free.set()
+    assert all(each.result().intact for each in looks) and len(disk.begun) <= 2 * checker.LOOKS_AT_ONCE
+    disk.begun.clear()
+    with pytest.raises(ConnectionError):
+        look(lambda: True)
+    assert not disk.begun
+    origin.holding(CONTENT).write_bytes(b"")
+    assert not look(lambda: False).intact

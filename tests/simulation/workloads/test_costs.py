@@ -99,7 +99,6 @@ def test_no_start_circles_among_machines_that_lack_room(seed):
     assert summary.wait_max_s < 3 * summary.floor_s and not summary.failed
 
 
-@pytest.mark.xfail(strict=True, reason="a slow link is forgotten once its fetch has ended")
 def test_a_ramp_amid_traffic_keeps_off_the_slow_machines():
     burst = simulate(generate("ramp-amid-traffic", 2, machines=33), OURS, 2).summary.labels["burst"]
     assert burst.wait_p99_s < 1.5 * burst.floor_s
@@ -109,3 +108,8 @@ def test_a_ramp_amid_traffic_keeps_off_the_slow_machines():
 def test_custody_does_not_go_round_among_machines_that_all_need_room(seed):
     summary = simulate(generate("standard-burst", seed, machines=22), OURS).summary
     assert summary.wait_p99_s < 1.4 * summary.floor_s
+
+
+def test_a_burst_onto_last_copies_takes_the_origins_time_to_hash_them_and_one_fetch():
+    summary = simulate(generate("sole-victims", 5), OURS).summary
+    assert 16 / 4 + 0.88 < summary.wait_p99_s / summary.floor_s < 16 / 4 + 1.1

@@ -96,6 +96,22 @@ def test_a_holder_that_takes_over_custody_reads_its_copy():
     assert readers(cluster) == [heir] and cluster.custodians("old:1") == cluster.holders("old:1")
 
 
+@pytest.mark.parametrize("which", [0, 1])
+def test_custody_does_not_go_to_a_machine_that_is_making_room(which):
+    cluster = holding(5)
+    custodians = cluster.custodians("old:1")
+    others = [name for name in cluster.nodes if name not in custodians]
+    cluster.cache("other:1", busy := others.pop(which))
+    cluster.cache("new:1", *others)
+    cluster.origin_is_away, appointed = True, set()
+    cluster.start("huge:1", busy)
+    cluster.run(1)
+    cluster.on_change = lambda _: appointed.update(cluster.custodians("old:1"))
+    cluster.submit(commands.SetDuty((custodians[0],), Duty.DRAINING))
+    cluster.run(3)
+    assert appointed - {*custodians} == {*others}
+
+
 @pytest.mark.parametrize(("size", "at_once"), [(MB, 5), (150 * MB, 1)])
 def test_small_copies_that_a_start_waits_for_are_read_side_by_side(size, at_once):
     models = [manifest_of(f"small:{n}", **{f"small{n}": size}) for n in range(5)]

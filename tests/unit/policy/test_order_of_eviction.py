@@ -36,6 +36,18 @@ def test_a_warmed_copy_outlasts_an_idle_one_in_custody():
     assert cluster.nodes[machine].held == {"warmed:1", "new:1"}
 
 
+def test_a_start_takes_a_marked_copy_before_an_older_one_that_needs_a_look():
+    cluster = cluster_with(6, rare=400, common=400, new=400)
+    cluster.cache("rare:1", "m0", "m1", "m2", "m3")
+    cluster.cache("common:1", "m4", "m5", "m1", "m3")
+    cluster.nodes["m0"].cut_at = cluster.now
+    cluster.run(10)
+    leases = cluster.nodes["m3"].agent.state.store.leases
+    assert (leases.orders.thin, leases.orders.evictable) == (("rare:1",), ("common:1",))
+    cluster.cache("new:1", "m3")
+    assert cluster.nodes["m3"].held == {"rare:1", "new:1"} and not cluster.origin_looks
+
+
 def test_a_request_to_keep_leaves_a_plain_one_in_force():
     cluster = cluster_with(4, chat=400)
     cluster.submit(commands.WarmVersion("chat:1", 4, False))

@@ -151,6 +151,7 @@ def begun_with_checks_out() -> tuple[Cluster, str]:
     cluster.run(1)
     (room_bytes,) = cluster.nodes["m0"].agent.head_starts.values()
     assert 140 * MB < room_bytes < 160 * MB and held(cluster) == SOLE[:14]
+    assert [work.head_start for work in cluster.reports["m0"].work] == [True]
     return cluster, start
 
 

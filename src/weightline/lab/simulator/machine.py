@@ -348,6 +348,7 @@ class SimulatedMachine:
                     total,
                     0.0 if is_delta(flow.version) else flow.rate,
                     base=self._bases.get(flow.copy, ""),
+                    head_start=flow.room_bytes < math.inf,
                 )
             )
         stands_still = [flow.copy for flow in self._flows.values() if flow.done >= flow.room_bytes]

@@ -16,8 +16,8 @@ EFFICIENCY = 0.97
 """The share of a link that a pipelined fan-out delivers."""
 LOOK_S = 0.05
 """A question to a controller, and a look at the files of an origin that is near."""
-HASH_BYTES_PER_S = 1e9
-"""An origin hashes one version after another, at this rate or as fast as it sends."""
+OWN_LOOK_S = 0.002
+"""The own origin serves one look after another. It does the same with hashes, as fast as it sends."""
 ROUND_TRIPS_TO_BEGIN = 8
 """What connecting, finding the files and widening the reads cost a fetch from the origin."""
 _SAMPLED_FLOWS = 8
@@ -69,7 +69,7 @@ class Origin:
         """Whether sites feed each other."""
         self.reliance_s: Callable[[str, str], float | None] = lambda *_: None
         """As that of `Seniors`."""
-        self.hashes_until = 0.0
+        self.looks_until = self.hashes_until = 0.0
         self.hashed_at: dict[str, float] = {}
         """By version: when the latest hash that was asked of it ends."""
         self.share = bytes_per_s
@@ -189,13 +189,12 @@ class Network:
         origin, kind, now = self._origin, self._fleet.origin_evidence, self._clock.now
         if not only_look and kind == "read":
             return None
-        if not only_look and kind == "hash" and self.reaches_origin:
-            if origin.hashed_at.get(version, now) <= now:
-                bytes_per_s = max(HASH_BYTES_PER_S, self._fleet.origin_bytes_per_s)
-                origin.hashed_at[version] = origin.hashes_until = (
-                    max(now, origin.hashes_until) + size / bytes_per_s
-                )
-            now = origin.hashed_at[version]
+        if kind == "hash" and self.reaches_origin:
+            origin.looks_until = now = max(now, origin.looks_until) + OWN_LOOK_S
+            if not only_look and origin.hashed_at.get(version, now) <= now:
+                origin.hashes_until = max(now, origin.hashes_until) + size / self._fleet.origin_bytes_per_s
+                origin.hashed_at[version] = origin.hashes_until
+            now = now if only_look else origin.hashed_at[version]
         return now + LOOK_S + ROUND_TRIPS_TO_BEGIN * self._round_trip_s
 
     def reliance_s(self, version: str) -> float | None:

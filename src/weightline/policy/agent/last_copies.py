@@ -236,7 +236,7 @@ class LastCopies:
                 is_poor = check.problem(now) or check.crawls(copy.manifest.bytes, now)
                 return 5 if is_poor else 3, check.asked_at
             if answers and (is_old or self._takes_only_a_look(version, now)):
-                return 0, 0.0
+                return 0 if is_old or ahead else 1, 0.0
             if check and check.confirmed and check.is_proof:
                 return 1, 0.0
             # The leader's answer to a request must not make it withdraw that, or the two would go in circles.

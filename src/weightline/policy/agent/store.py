@@ -7,6 +7,8 @@ from itertools import chain
 from math import inf
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from weightline.policy.agent import line
 from weightline.policy.agent.actions import ActionQueue, Note, ScanDisk, Withdraw
 from weightline.policy.agent.backings import Backings
@@ -175,6 +177,8 @@ class Store:
     def work(self) -> Iterator[CopyWork]:
         setbacks = (setback.work for setback in self._setbacks.values())
         going_on = (work for work in self._stages.work(self.health) if work.version not in self._held_up)
+        if early := self.usage.head_start:
+            going_on = (replace(work, head_start=work.version == early.version) for work in going_on)
         return self.rebuilds.shown([*going_on, *setbacks, *self._held_up.values()])
 
     def survey(self) -> None:

@@ -221,10 +221,14 @@ class Handover:
         own = (record.of(name) for record in held if record and record.name != self._name)
         return sum(each.read.urgent for each in own if each and each.read)
 
-    def _burden(self, name: str) -> tuple[bool, int, tuple[int, str]]:
-        """A copy that is kept anyway costs nothing. Otherwise custody is spread, so that each has room."""
+    def _burden(self, name: str) -> tuple[bool, bool, int, tuple[int, str]]:
+        """A copy that is kept anyway costs nothing. Otherwise custody is spread, so that each has room.
+
+        A machine that waits to evict other copies may be about to evict this one too.
+        """
         is_kept = lease_name(name, self._name, Purpose.KEEP) in self._state.leases
-        return not is_kept, len(self._state.custody_on.get(name, ())), keeper_rank(name, self._name)
+        evicts = name in self._known.reports and bool(self._known.reports[name].spare)
+        return not is_kept, evicts, len(self._state.custody_on.get(name, ())), keeper_rank(name, self._name)
 
     def _answers(self, name: str) -> bool:
         return name in self._known.answering and self._name not in self._known.reports[name].doubted

@@ -1,5 +1,7 @@
 from tests.support.policy.planning import GB, Bench
 from weightline.policy.planner import Feature
+from weightline.policy.planner.index.copies import SLOW_FOR_S
+from weightline.records.custody import CustodyReport
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase, Report
 from weightline.records.starts import StartSpec
@@ -56,6 +58,21 @@ def test_a_start_leaves_a_slow_machine_which_is_then_left_alone():
     assert slow not in bench.fetching("a:1")
 
 
+def test_a_slow_link_is_remembered_for_a_while_after_its_fetch_has_ended():
+    bench = Bench(2)
+    for name in ("a:1", "b:1", "c:1"):
+        bench.publish(name, gpus=1, warm=0)
+    bench.start("a:1", machine="m0")
+    bench.planner.set_slow("a:1", {"m0"})
+    bench.hold("m0", "a:1")
+    (start,) = bench.start("b:1")
+    assert start.machine == "m1"
+    bench.now += SLOW_FOR_S
+    bench.hold("m1", "b:1")
+    bench.stop(start)
+    assert bench.start("c:1")[0].machine == "m0"
+
+
 def test_a_lone_start_that_lags_gets_one_spare():
     bench, (slow,), _ = cold_burst(1)
     for second in range(1, 6):
@@ -63,6 +80,24 @@ def test_a_lone_start_that_lags_gets_one_spare():
         bench.progress(slow, "a:1", second / 100, rate=GB / 10)
         bench.step()
     assert len(bench.fetching("a:1") - {slow}) == 1
+
+
+def test_a_machine_that_must_give_up_a_custody_is_a_spare_only_for_a_start_that_lags():
+    bench, custodians = Bench(24), {"m0", "m1", "m2"}
+    bench.publish("a:1", warm=0)
+    for machine in custodians:
+        bench.planner.heard(Report(machine, 1, 1, 0, 0, custody=CustodyReport(ready_bytes=GB)), bench.now)
+    used = {start.machine for start in bench.start("a:1", 20)}
+    bench.step()
+    (spare,) = bench.fetching("a:1") - used
+    assert custodians.isdisjoint({spare, *used})
+    bench.occupy(spare, "a:1", 8)
+    for second in range(1, 6):
+        bench.now += 1
+        for machine in (spare, *used):
+            bench.progress(machine, "a:1", second / (100 if machine == min(used) else 10))
+        bench.step()
+    assert len(bench.fetching("a:1") & custodians) == 1
 
 
 def test_a_move_respects_machines_that_the_scheduler_rules_out():

@@ -1,6 +1,7 @@
 """A fetch that waits for a last copy to be read has not begun, and the planner must not count on it."""
 
 from tests.support.policy.planning import GB, Bench
+from weightline.records.custody import CustodyReport
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase, Report
 
@@ -46,3 +47,21 @@ def test_the_wait_does_not_count_against_its_rate():
     bench.progress("m0", "a:1", 0.1)
     spot = bench.planner.place(bench.state.starts["s1"].spec, bench.now)
     assert 5 < float(spot.why.partition("about ")[2].split()[0]) <= 10
+
+
+def test_a_head_start_is_not_taken_for_room():
+    """Or each start would move to the machine that another had just left, and all checks would begin anew."""
+    bench = Bench(2)
+    bench.publish("a:1", warm=0)
+    starts, full = bench.start("a:1", 2), CustodyReport(ready_bytes=0)
+    waiting, other = (start.machine for start in starts)
+    early = CopyWork("a:1", Phase.FETCHING, GB, 10 * GB, head_start=True)
+    for machine in bench.state.machines:
+        bench.planner.heard(Report(machine, 1, 1, 0, 0, work=(early,), custody=full), bench.now)
+    bench.stop(starts[1])
+    bench.now += 5
+    lacks_room(bench, waiting)
+    assert bench.step() == []
+    bench.progress(other, "a:1", 0.2)
+    lacks_room(bench, waiting)
+    assert bench.step() == [(waiting, other)]

@@ -71,22 +71,24 @@ class BurstPrefetcher:
         expected = round(self._forecast(version, now)) if ahead else 0
         if not (expected or version.fetches):
             return False
-        spares, late_spares = self._spares(version, now)
+        spares, late_spares, lagging = self._spares(version, now)
         coming = without(version.warm | version.incoming, version.slow)
         supply = fleet.slots(coming & warmer.suited(version), version.gpus)
         # While no machine can get it, more receivers would only evict.
         stuck = not version.holders and any(fetch.blocked for fetch in version.fetches.values())
         if not stuck:
-            supply = self._supply(version, supply, max(0 if behind else expected, late_spares), now)
+            supply = self._supply(version, supply, max(0 if behind else expected, lagging), 0, now)
+            # A spare is seldom used, so it is not worth a last copy's check, or the marks of other machines.
+            supply = self._supply(version, supply, late_spares, fleet.unready(version), now)
         if not expected:
             self._trim(version, supply - spares, now)
         return True
 
-    def _supply(self, version: VersionState, slots: int, wanted: int, now: float) -> int:
+    def _supply(self, version: VersionState, slots: int, wanted: int, unfit: Mask, now: float) -> int:
         """Loads copies, and then fetches more, until there are enough slots. Returns how many are warm."""
         index, fleet, warmer = self._index, self._index.fleet, self._warmer
         while slots < wanted and index.effort > 0:
-            able = self._able(version)
+            able = without(self._able(version), unfit)
             cold = able & version.holders
             quiet = without(cold, index.reading)
             host = warmer.load(version, fleet.emptiest(quiet), now) or warmer.load(version, quiet, now)
@@ -106,14 +108,14 @@ class BurstPrefetcher:
         # Idle machines give the most slots for a copy, but large replicas need the last of them.
         return shun(able, fleet.idle) if fleet.idle.bit_count() < SCARCE_IDLE_SHARE * fleet.size else able
 
-    def _spares(self, version: VersionState, now: float) -> tuple[int, int]:
-        """Spare slots to keep for the starts that wait, and how many of them are still worth beginning.
+    def _spares(self, version: VersionState, now: float) -> tuple[int, int, int]:
+        """Spare slots for the starts that wait: to keep, still worth beginning, and for one that lags.
 
         A blocked fetch keeps its spares, since in a deep tree most machines wait for their first bytes.
         """
         awaited = [fetch for fetch in version.fetches.values() if fetch.waiting]
         if not awaited or Feature.SPARES in self._without:
-            return 0, 0
+            return 0, 0, 0
         rates = self._index.rates
         fetch_s = rates.fetch_s(version)
         moving = [fetch for fetch in awaited if not fetch.blocked]
@@ -122,8 +124,8 @@ class BurstPrefetcher:
         # A spare for a lone start would double its cost, so it gets one only once it is seen to lag.
         lagging = any(fetch.ready_at - now > lag_s for fetch in moving)
         slots_each = max(len(fetch.waiting) for fetch in awaited)
-        keep, begin = (max(round(_SPARE_SHARE * count), lagging) for count in (len(awaited), early))
-        return max(1, keep) * slots_each, begin * slots_each
+        keep, begin = (round(_SPARE_SHARE * count) for count in (len(awaited), early))
+        return max(1, keep) * slots_each, begin * slots_each, lagging * slots_each
 
     def _trim(self, version: VersionState, surplus: int, now: float) -> None:
         """Ends the newest fetches that nothing needs now, unless they are nearly done."""

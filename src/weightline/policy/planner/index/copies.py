@@ -25,6 +25,8 @@ COMPARED_MACHINES = 4
 _PRIOR_SHARE = 0.15
 """A fetch's rate is estimated as if it had first run at full speed for this share of a fetch time."""
 
+SLOW_FOR_S = 600.0
+"""A machine whose link was slow until its fetch ended is avoided for at least this long."""
 MANY_COPIES = 200
 
 
@@ -56,6 +58,8 @@ class CopyIndex:
         """Machines and versions whose lease may have to be written or deleted."""
         self.dirty_versions: dict[VersionState, None] = {}
         """Those whose fetches should be looked at again."""
+        self._slow_until: dict[MachineEntry, float] = {}
+        self._lately_slow: Mask = 0
 
     def version(self, name: str) -> VersionState:
         if (version := self.versions.get(name)) is None:
@@ -148,6 +152,7 @@ class CopyIndex:
             self.set_protected(host, version, False)
         for version in self.in_flight:
             self.set_slow(version, without(version.slow, host.bit))
+        self._forgive(host)
         self.dirty_machines.pop(host, None)
         self.fleet.remove(host)
 
@@ -247,6 +252,10 @@ class CopyIndex:
         del host.fetches[version], version.fetches[host]
         version.incoming ^= host.bit
         version.roomless = without(version.roomless, host.bit)
+        for other in [each for each, until in self._slow_until.items() if now >= until]:
+            self._forgive(other)
+        if version.slow & host.bit:
+            self._slow_until[host], self._lately_slow = now + SLOW_FOR_S, self._lately_slow | host.bit
         if not version.fetches:
             del self.in_flight[version]
             self.set_slow(version, 0)
@@ -280,8 +289,13 @@ class CopyIndex:
             self.review_warm(host)
 
     def set_slow(self, version: VersionState, slow: Mask) -> None:
-        self.fleet.slow = without(self.fleet.slow, version.slow) | slow
+        self.fleet.slow = without(self.fleet.slow, version.slow) | slow | self._lately_slow
         version.slow = slow
+
+    def _forgive(self, host: MachineEntry) -> None:
+        if self._slow_until.pop(host, None) is not None:
+            self._lately_slow ^= host.bit
+            self.fleet.slow = without(self.fleet.slow, host.bit)
 
     def set_protected(self, host: MachineEntry, version: VersionState, wanted: bool) -> None:
         version.protected = assign(version.protected, host.bit, wanted)
@@ -357,6 +371,7 @@ class CopyIndex:
         version = fetch.version
         if fetch.first_done_bytes is None:
             fetch.first_done_bytes = work.done_bytes
+        fetch.has_room = not work.head_start
         self.refusals.hear(fetch, work, now)
         if work.done_bytes != fetch.done_bytes:
             fetch.done_bytes, fetch.advanced_at = work.done_bytes, now

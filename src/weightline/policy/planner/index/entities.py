@@ -60,6 +60,8 @@ class Fetch:
     was_stranded: bool = False
     roomless: Code | None = None
     """Why it waits, if a last copy must be read before that can make room."""
+    has_room: bool = False
+    """Being told to fetch is no proof of that, and nor is a head start."""
     waiting: dict[str, Start] = field(default_factory=dict)
 
     @property

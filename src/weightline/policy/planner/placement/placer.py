@@ -208,5 +208,4 @@ def _dearest_first(standby: Start) -> tuple[bool, int, str]:
 
 
 def _begun(version: VersionState) -> Mask:
-    """The machines whose fetch has its room. Being told to fetch is no proof of that."""
-    return sum([each.host.bit for each in version.fetches.values() if each.first_done_bytes is not None])
+    return sum([each.host.bit for each in version.fetches.values() if each.has_room])
