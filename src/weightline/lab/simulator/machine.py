@@ -92,6 +92,8 @@ class SimulatedMachine:
         self._bases: dict[str, str] = {}
         """By copy, what its latest fetch rebuilds it from."""
         self.is_online = True
+        self._preempts = False
+        """Its losers' drains are then timed by its reports, so it sends them as often as an agent does."""
         self._tick_at = math.inf
         self._disk = Disk(world.fleet.disk_bytes_per_s)
         self.memory = Memory(world.fleet, self._disk)
@@ -135,6 +137,7 @@ class SimulatedMachine:
         store, now = self.store, self._clock.now
         before = store.leases.orders, store.leases.versions
         store.obey(orders, now)
+        self._preempts = any(start.awaited_gpus for start in orders.starts)
         self._reads.custodian.obey(store.leases.orders, now)
         return before != (store.leases.orders, store.leases.versions) or self._may_lack_room()
 
@@ -332,6 +335,7 @@ class SimulatedMachine:
             if not first:
                 self.report()
             step_s = flow.size / self._world.fleet.link_bytes_per_s / _REPORTS_PER_FETCH
+            step_s = 0.0 if self._preempts else step_s
             self._clock.after(min(max(_LEAST_REPORT_S, step_s), _MOST_REPORT_S), self._report_while, flow)
 
     def report(self) -> None:
