@@ -24,8 +24,9 @@ PICKY = "cd {cache_dir}; echo {machine} >> cards; ! grep -v {machine} cards && e
 def lab(shared_up):
     with tempfile.NamedTemporaryFile(suffix=".toml") as file:
         runtime = {"command": ["sh", "-c", COMPILE], "ready": {"stdout": "ready"}}
+        live = {"on_load": {"command": ["true"]}}
         picky = runtime | {"command": ["sh", "-c", PICKY]}
-        Path(file.name).write_text(tomli_w.dumps({"runtimes": {"engine": runtime, "picky": picky}}))
+        Path(file.name).write_text(tomli_w.dumps({"runtimes": {"engine": runtime | live, "picky": picky}}))
         yield shared_up(machines=3, controllers=1, runtimes=file.name)
 
 
@@ -85,6 +86,23 @@ def test_a_cache_may_go_only_where_every_version_of_its_release_may(lab, client)
     client.wait_for_deployment(client.scale("open", "open:1", 1, **given))
     cache = client.get_version(client.share_cache("open").shared_cache)
     assert not cache.allow_guest
+
+
+def test_a_cache_that_changes_as_it_is_read_or_has_seen_a_reload_is_not_shared(lab, client, monkeypatch):
+    start, call = deploy(lab, client, "busy"), Client.call
+
+    def writing(self, method, url, *given, **more):
+        if method == "POST" and url.endswith("/cache"):
+            Path(start.cache_dir, "small", "1").write_text("another kernel")
+        return call(self, method, url, *given, **more)
+
+    with monkeypatch.context() as patched, pytest.raises(WeightlineError, match="still writing"):
+        patched.setattr(Client, "call", writing)
+        client.share_cache("busy")
+    publish(lab, "busy:2", warm=0)
+    client.wait_for_deployment(client.update_deployment("busy", version="busy:2", reload=True))
+    with pytest.raises(WeightlineError, match="reloaded"):
+        client.share_cache("busy")
 
 
 def test_a_replica_compiles_for_itself_while_the_origin_is_silent(lab, client):

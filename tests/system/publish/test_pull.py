@@ -9,7 +9,9 @@ from tests.support.clusters.local import publish, sha256_of_files, weightline, w
 from tests.support.clusters.teams import client_with
 from tests.support.origin.audits import rot
 from tests.support.publish.deltas import next_release
+from weightline.common.chunks import hash_chunks
 from weightline.origin.download import RANGE_BYTES
+from weightline.origin.store import Origin
 from weightline.origin.stores import Stores
 from weightline.publish.pulling import UNFINISHED
 from weightline.records.reasons import WeightlineError
@@ -73,6 +75,34 @@ def test_nothing_is_replaced(lab, tmp_path, obstacle):
     with pytest.raises(WeightlineError, match="replaces nothing"):
         lab.client().pull("blocked:1", tmp_path)
     assert sha256_of_files(tmp_path) == before
+
+
+def test_a_file_that_its_owner_writes_during_the_download_stays(lab, tmp_path):
+    publish(lab, "raced:1", warm=0)
+    with pytest.raises(WeightlineError, match="replaces nothing"):
+        lab.client().pull("raced:1", tmp_path, on_progress=lambda _: (tmp_path / "a.bin").write_text("mine"))
+    assert (tmp_path / "a.bin").read_text() == "mine"
+
+
+def test_the_origin_alone_vouches_for_no_bytes(lab, tmp_path, monkeypatch):
+    for name in "asked:1", "other:1":
+        lab.client().publish(name, write_model(tmp_path / name, {"w": 100}, name), warm=0)
+    claim_of, other = Origin.claim_of, (tmp_path / "other:1" / "w").read_bytes()
+
+    async def read(*_given, **_more):
+        yield other
+
+    async def chunk_list(_stores, file):
+        return hash_chunks(other, file.chunk_bytes)
+
+    with monkeypatch.context() as patched, pytest.raises(WeightlineError, match="no store has the record"):
+        patched.setattr(Origin, "claim_of", lambda store, _: claim_of(store, "other:1"))
+        lab.client().pull("asked:1", tmp_path / "m")
+    monkeypatch.setattr(Stores, "read", read)
+    monkeypatch.setattr(Stores, "chunk_list", chunk_list)
+    with pytest.raises(WeightlineError, match="damaged"):
+        lab.client().pull("asked:1", tmp_path / "m")
+    assert not (tmp_path / "m").exists()
 
 
 def test_a_teams_publisher_pulls_only_what_its_team_may_use(lab, tmp_path):
