@@ -60,3 +60,4 @@ A model that wrote none of these changes read each against its promise.
 | The judge of retention | A tag whose publish was repeated in another site displaces none | It holds, since the rule is that of 0.8.0 and the check of what must stay is unchanged. It takes the catalog's word for which tags those are |
 | The simulation of memberships | The agent has 4 s to return, before a start has its 2.5 s | It is looser than one limit for both, but each is bounded, and no promise names a time for that return |
 | The simulation of deadlines | An agent that was away at its deadline has the 10 s that the manual gives it to hear of orders. Seeds 123 and 245 failed without that | Not yet checked |
+| `test_warm_starts` | Its server states the length of its answer, so one that SIGTERM cuts short is no answer. It used to count as a wrong hash: 12 runs gave nine empty answers and no other wrong one | Not yet checked |

@@ -1,7 +1,8 @@
 """Warm starts keep coming while the disk rots beneath memory, pages are reclaimed, and processes die.
 
 A server answers each request with the hash of what it reads just then. The record has every answer, and
-whether the start was offered both before and after it.
+whether the start was offered both before and after it. A server that is stopped in the middle of an answer
+has given none, which the length in its header shows.
 """
 
 import sys
@@ -9,6 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from http.client import IncompleteRead
 from random import Random
 from urllib.request import urlopen
 
@@ -27,6 +29,7 @@ import hashlib, http.server, sys
 class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         self.send_response(200)
+        self.send_header("Content-Length", "64")
         self.end_headers()
         self.wfile.write(hashlib.sha256(open(sys.argv[1] + "/weights", "rb").read()).hexdigest().encode())
 http.server.HTTPServer((sys.argv[2], int(sys.argv[3])), Handler).serve_forever()
@@ -66,7 +69,7 @@ def test_no_server_that_is_offered_answers_from_rot_that_was_there_before_its_st
             time.sleep(number * Random(number).uniform(0.1, 0.3))
             (start,) = client.start("m:1", runtime="reader")
             while not over.wait(0.02):
-                with suppress(OSError):
+                with suppress(OSError, IncompleteRead):
                     if is_offered(start.id):
                         answer = urlopen(f"http://{client.get_start(start.id).endpoint}", timeout=30).read()
                         record.append((time.monotonic(), answer.decode() == right, is_offered(start.id)))
