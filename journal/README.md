@@ -454,6 +454,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [evicted_base_leaves_nothing_for_a_reboot](bugs/evicted_base_leaves_nothing_for_a_reboot.md) | A version in memory was never written once its base had gone |
 | [exact_clone_passes_for_a_reboot](bugs/exact_clone_passes_for_a_reboot.md) | An exact clone failed a start whose server still answered |
 | [exclude_of_one_path_drops_its_namesakes](bugs/exclude_of_one_path_drops_its_namesakes.md) | Excluding one file by its path left out its namesakes |
+| [expected_copy_is_looked_at_for_ever](bugs/expected_copy_is_looked_at_for_ever.md) | An agent looked at an expected copy without end |
 | [explain_omits_the_read_of_a_victim](bugs/explain_omits_the_read_of_a_victim.md) | `explain` named no cause for a wait on the read of a victim |
 | [exposed_folder_drops_writes](bugs/exposed_folder_drops_writes.md) | What a server wrote in an exposed `HOME` vanished |
 | [failed_backup_holds_up_compaction](bugs/failed_backup_holds_up_compaction.md) | A backup that the origin refused could go on holding up compaction |

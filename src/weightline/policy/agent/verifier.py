@@ -483,7 +483,7 @@ class Verifier:
                 self._store.damaged(file)
         for copy in filter(None, map(listed, expected if now >= self._crowded_until else ())):
             if now - max(copy.read_at, copy.crowded_at) > RELOAD_S and not self.is_resident(copy):
-                files = [file for file in copy.files.values() if not file.resident]
+                files = [file for file in copy.files.values() if not file.resident or file.read_at == -inf]
                 self._memory.admit([copy], files, {*expected, *self._in_use()})
                 if self._memory.capacity_bytes and all(file.mapping for file in files if file.mappable):
                     self._inspect([copy], files, now, spared=expected)

@@ -223,3 +223,15 @@ def test_a_loss_of_power_at_any_step_behind_an_early_server_lists_no_torn_copy()
             assert {*reported} <= {*scene.inventory} and (not scene.inventory or scene.agent.is_whole(MODEL))
             scene.run(MODEL)
             assert scene.agent.is_whole(MODEL)
+
+
+def test_an_expected_copy_whose_resident_file_looks_changed_is_checked_and_not_looked_at_for_ever():
+    scene = Scene(memory_bytes=1000 * MB)
+    scene.cache(MODEL)
+    scene.agent.disk.find("copies/m@1/w/a").changed += 1000
+    scene.agent.tell(events.DamageSuspected("b"))
+    scene.settle()
+    scene.wait(60)
+    scene.want(reread=("m:1",))
+    scene.settle()
+    assert scene.report.resident == ("m:1",)
