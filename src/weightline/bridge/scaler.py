@@ -102,7 +102,10 @@ class Scaler:
             rule = self._scaling.deployments[name := deployment.name]
             needed = self._needed(deployment, rule, demands.get(name, demands.get(None, math.nan)))
             count = self._calms[name].count(deployment, needed, rule.calm_s, time.monotonic())
-            if count != deployment.replicas:
+            if deployment.reason and not deployment.serving:
+                self._complaints.add(f"no replica of {name} serves: {deployment.reason.message}")
+            # With no replica there may be no series, so the lower bound must not wait for one.
+            if (count := max(count, rule.min)) != deployment.replicas:
                 changes.append(self._change(deployment, count))
         await asyncio.gather(*changes)
 

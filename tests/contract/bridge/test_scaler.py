@@ -10,6 +10,7 @@ from tests.support.bridge.scripted import ScriptedClient, deployment, until
 from weightline.bridge.directory import Directory
 from weightline.bridge.rules import Rule, Scaling
 from weightline.bridge.scaler import Scaler
+from weightline.records.reasons import Code, Reason
 
 
 def vector(*series: tuple[str | None, str], **more: object) -> dict:
@@ -22,6 +23,7 @@ async def run(
     reply: object,
     bridges: int = 1,
     is_in_use: Callable[[str], bool] = lambda _: False,
+    least: int = 0,
 ) -> None:
     """Lets each bridge evaluate for several calm periods."""
 
@@ -29,7 +31,7 @@ async def run(
         return web.json_response(reply)
 
     async with test_utils.RawTestServer(answer) as server:
-        rules = dict.fromkeys(client.held, Rule(max=9, min=0, query="q", target=0.1, calm_s=0.02))
+        rules = dict.fromkeys(client.held, Rule(max=9, min=least, query="q", target=0.1, calm_s=0.02))
         scaling = Scaling(str(server.make_url("/")), 0.01, deployments=rules)
         scalers = [Scaler(client, Directory(), scaling, is_in_use) for _ in range(bridges)]
         tasks = [asyncio.create_task(scaler.run()) for scaler in scalers]
@@ -71,3 +73,14 @@ async def test_a_request_that_passes_through_the_bridge_keeps_one_replica():
     scalar = {"status": "success", "data": {"resultType": "scalar", "result": [1, "0"]}}
     await run(client := ScriptedClient(deployment(3)), scalar, is_in_use=lambda _: True)
     assert client.writes == [("chat", 1)]
+
+
+async def test_a_count_below_the_bounds_rises_although_no_replica_gives_a_number():
+    await run(client := ScriptedClient(deployment(0), deployment(3, "other")), vector(), least=2)
+    assert client.writes == [("chat", 2)]
+
+
+async def test_the_log_says_once_why_a_deployment_does_not_serve(caplog: pytest.LogCaptureFixture):
+    reason = Reason(Code.SERVER_EXITED, "there is no such program")
+    await run(ScriptedClient(deployment(1, serving=0, reason=reason)), vector())
+    assert caplog.messages == ["no replica of chat serves: there is no such program"]

@@ -11,7 +11,7 @@ from weightline.records.reasons import Code, WeightlineError
 
 def deployment(replicas: int, name: str = "chat", **more: object) -> SimpleNamespace:
     fields = {"name": name, "replicas": replicas, "serving": replicas, "unconfirmed": 0, "etag": "0"}
-    return SimpleNamespace(**fields | more)
+    return SimpleNamespace(**fields | {"reason": None} | more)
 
 
 def directory_of(endpoints: dict[str, list[str]], directory: Directory | None = None) -> Directory:
