@@ -80,6 +80,8 @@ def _print(differences: list[Difference], dry_run: bool) -> None:
             )
             if old != new:
                 lines.append(f"    {name} = {new}" + f" (was {old})" * (each.action == "change"))
+        if each.action == "change" and each.before == each.after:
+            lines.append("    is set again, since the catalog was restored")
         lines += (f"    purges {version}" for version in each.purges)
     lines += ["This was a dry run, so nothing was changed."] * bool(lines and dry_run)
     print("\n".join(map(printable, lines)) or "Nothing differs.")

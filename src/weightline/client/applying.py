@@ -2,7 +2,10 @@
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import groupby
+
+from msgspec.structs import replace
 
 from weightline.client.differences import AT_ONCE, Difference, Present
 from weightline.client.fleet_file import FIELDS, FleetFile
@@ -13,8 +16,8 @@ from weightline.records.reasons import WeightlineError
 from weightline.records.starts import ENDED_STATES
 from weightline.records.views import DeploymentView, StartView
 
-_ORDER = ("teams", "-attachments", "deployments", "attachments", "keep", "retain")
-"""A rule comes after all that it must spare, and the other deletions come last."""
+_ORDER = ("-retain", "teams", "-attachments", "deployments", "attachments", "keep", "retain")
+"""A rule goes before, and comes after, whatever spares a version from it. The other deletions come last."""
 
 
 class Applying:
@@ -29,7 +32,12 @@ class Applying:
         """Stops at the first refusal."""
         # A deployment's attachments go with it, once its replicas have drained.
         deleted = {each.name for each in differences if (each.action, each.kind) == ("delete", "deployments")}
-        to_make = sorted((each for each in differences if each.deployment not in deleted), key=_stage)
+        to_make = [each for each in differences if each.deployment not in deleted]
+        if any(each.kind != "retain" for each in to_make):
+            # A rule that changes must not purge by its old terms what the other changes stop sparing.
+            rules = [each for each in to_make if (each.action, each.kind) == ("change", "retain")]
+            to_make += (replace(each, action="delete") for each in rules)
+        to_make.sort(key=_stage)
         try:
             with ThreadPoolExecutor(AT_ONCE) as pool:
                 for _, stage in groupby(to_make, _stage):
@@ -61,17 +69,24 @@ class Applying:
         self._made.append(change)
 
     def _set_deployment(self, change: Difference) -> None:
-        """The count is sent only if it changes, so that an autoscaler's write in between holds."""
+        """The count is sent only if the file has one, so that an autoscaler's write in between holds."""
         before, after = change.before, change.after
         patch = {field: after.get(field) for field in FIELDS["deployments"] if field in {*before, *after}}
         for field, value in patch.items():
             if isinstance(before.get(field), dict):
                 patch[field] = dict.fromkeys(before[field]) | (value or {})
-        if after["replicas"] == before.get("replicas"):
+        if before and "replicas" not in self._file.entries[change.place]:
             del patch["replicas"]
         patch = dict.fromkeys(("gpus", "machines", "same")) | patch  # They would outlast their version.
-        reply = self._client.update_deployment(change.name, create=not before, **patch)
-        self._present.deployments[change.name] = reply
+        known, write = self._present.deployments, partial(self._client.update_deployment, change.name)
+        try:
+            known[change.name] = write(create=not before, **patch)
+        except WeightlineError as error:
+            is_back = before and known[change.name].previous_version == after["version"]
+            if not (is_back and error.reason.cause == "no_previous_release"):
+                raise
+            # The file was reverted to the release beside which its canary ran.
+            known[change.name] = write(**patch | {"canary": None})
 
     def wait(self, on_poll: Callable[[DeploymentView | AttachmentView], None]) -> None:
         """For all that the file has, changed or not. One list shows the many that have settled meanwhile."""

@@ -138,7 +138,8 @@ def compare(file: FleetFile, present: Present, prune: bool, force: bool) -> list
         before, after = had.get(place), present.plain(place, asked)
         if place[-2] == "deployments":
             after = _as_it_would_be(before, after)
-        if after != before and (before or after.get("copies") != 0):
+        is_restored = before and place[-2] == "deployments" and present.deployments[place[1]].restored
+        if is_restored or (after != before and (before or after.get("copies") != 0)):
             found.append(_difference(place, before, after, _check(file, present, place, before or {}, after)))
     file.raise_mistakes()
     gone = [place for place in had if place not in file.entries and place[0] != "teams"] if prune else []

@@ -66,7 +66,7 @@ def without_defaults(kind: str, values: Mapping[str, Any]) -> Fields:
 class FleetFile:
     """`entries` has each table's fields, without those that are at their defaults."""
 
-    def __init__(self, name: str, content: bytes) -> None:
+    def __init__(self, name: str, content: bytes | None = None) -> None:
         self.name = name
         self.entries: dict[Place, Fields] = {}
         self._mistakes: list[tuple[Place, WeightlineError]] = []

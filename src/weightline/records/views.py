@@ -623,6 +623,8 @@ class DeploymentView(View):
     """The time that those standbys had already spent on starting, in all."""
     shared_cache: str | None = None
     """The version that `share-cache` last gave it. Only replicas like the one that made it begin with it."""
+    restored: bool = False
+    """The catalog was restored, and nobody has set this deployment again."""
 
 
 class ReleaseView(View):

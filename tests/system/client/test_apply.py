@@ -113,6 +113,31 @@ def test_a_canary_in_the_file_does_not_undo_its_promotion(client, file):
     assert client.apply(path) == []
 
 
+def test_reverting_the_version_ends_a_canary_that_the_file_still_has(client, file):
+    entry = '[deployments.d]\nruntime = "pin"\ndrain_s = 0\nreplicas = 2\ngpus = 0\ncanary = 1\nversion = '
+    for version in ("m:1", "m:2", "m:1"):
+        assert client.apply(path := file(f'{entry}"{version}"'), wait=True)
+    assert [each.version for each in client.endpoints("d")] == ["m:1", "m:1"]
+    assert client.apply(path) == []
+
+
+def test_it_sets_each_deployment_again_after_a_restore(up, file, tmp_path):
+    cluster = up(controllers=1, machines=1)
+    client = cluster.client()
+    publish(cluster, "m:1", size=1000, warm=0)
+    entries = (f'[deployments.{name}]\nversion = "m:1"\nruntime = "pin"\ndrain_s = 0\n' for name in "ab")
+    client.apply(path := file("replicas = 1\n".join(entries)), wait=True)
+    backup = tmp_path / "backup"
+    generation = weightline_json("catalog", "backup", backup, cluster=cluster)["generation"]
+    client.delete_deployment("a")
+    eventually(lambda: not list(client.starts(state="live")))
+    weightline_json("catalog", "restore", backup, "--discard", generation, cluster=cluster)
+    eventually(lambda: "set again" in weightline("deployments", cluster=cluster).stdout)
+    assert done(client.apply(path)) == ["change deployments.a", "change deployments.b"]
+    assert client.wait_for_deployment("a", PATIENCE_S).serving == 1
+    assert client.apply(path) == []
+
+
 @pytest.mark.parametrize(
     ("right", "wrong", "said"),
     [
@@ -181,6 +206,22 @@ def test_a_rule_says_what_it_would_purge_and_spares_what_the_file_needs(cluster,
     client.apply(path)
     eventually(lambda: client.get_version("run:1").purged)
     assert not client.get_version("run:0").retired
+
+
+@pytest.mark.parametrize(("name", "rule"), [("gone", "[retain]"), ("wider", "[retain.wider]\nlast = 9")])
+def test_a_former_rule_takes_nothing_that_the_file_stops_sparing(cluster, client, file, name, rule):
+    for tag in range(2):
+        publish(cluster, f"{name}:{tag}", size=1000, warm=0)
+    client.apply(file(f'[retain.{name}]\nlast = 1\n[deployments.d]\nversion = "{name}:0"'))
+    moved = f'{rule}\n[deployments.d]\nversion = "{name}:1"\n'
+    refused = '[deployments.e]\nversion = "m:1"\nruntime = "pin"\npreemptible = true'
+    with pytest.raises(WeightlineError, match=r"deployments\.e"):
+        client.apply(file(moved + refused), prune=True)
+    eventually(lambda: not list(client.retention()) or client.get_version(f"{name}:0").retired)
+    client.apply(file(moved), prune=True)
+    assert not client.get_version(f"{name}:0").retired
+    client.apply(file(f"{moved}replicas = 1".replace("last = 9", "last = 8")))
+    assert [each.last for each in client.retention()] == [8] * (name == "wider")
 
 
 def test_the_wait_fails_for_a_deployment_that_cannot_serve_even_if_nothing_differs(client, file):

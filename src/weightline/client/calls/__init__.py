@@ -1,8 +1,8 @@
 """One method for each call of the HTTP API, in a module for each subject."""
 
+import os
 import sys
 from collections.abc import Callable
-from pathlib import Path
 
 from weightline.client.applying import Applying
 from weightline.client.calls.attachments import AttachmentCalls
@@ -55,10 +55,8 @@ class Client(
 
         `on_plan` gets them before anything is changed, and `on_poll` whatever is being waited for.
         """
-        is_piped = path == "-"
-        content = sys.stdin.buffer.read() if is_piped else Path(path).read_bytes()
-        file, present = FleetFile("the input" if is_piped else str(path), content), Present(self)
-        on_plan(differences := compare(file, present, prune, force))
+        file = FleetFile("the input", sys.stdin.buffer.read()) if path == "-" else FleetFile(os.fspath(path))
+        on_plan(differences := compare(file, present := Present(self), prune, force))
         if not dry_run:
             (applying := Applying(file, present)).make(differences)
             if wait:

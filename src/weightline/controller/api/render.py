@@ -369,6 +369,7 @@ class Renderer:
             priority=spec.priority,
             preemptible=spec.preemptible,
             reload=deployment.reload,
+            restored=deployment.restored and "version" not in deployment.named,
             shared_cache=deployment.shared_cache.version if deployment.shared_cache else None,
             reloading=sum(start.has_turn and start.state is State.RUNNING for start in starts),
             standby=deployment.standby,
