@@ -9,6 +9,7 @@ from tests.support.bridge.scripted import deployment
 from tests.support.paths import REPOSITORY
 from weightline.bridge.rules import read_scaling
 from weightline.bridge.scaler import Calm
+from weightline.client.fleet_file import FleetFile
 from weightline.records.reasons import WeightlineError
 
 SOUND = '''prometheus = "http://localhost:9090"
@@ -73,3 +74,14 @@ def test_the_calm_period_begins_again(seen, needed: int | None):
     calm, after = Calm(), deployment(5, etag=seen.etag)
     assert calm.count(deployment(5), 1, 10, 0) == calm.count(seen, needed, 10, 9) == 5
     assert [calm.count(after, 1, 10, now) for now in (10, 18, 20)] == [5, 5, 1]
+
+
+def test_the_quick_starts_files_fit_together():
+    examples = REPOSITORY / "examples"
+    (((_, name), fields),) = FleetFile(str(examples / "fleet.toml")).entries.items()
+    assert read_scaling(examples / "scaling.toml").deployments[name].min == 0
+    assert f"[runtimes.{fields['runtime']}]" in (examples / "runtimes-cpu.toml").read_text()
+    assert f"publish {fields['version']} " in (REPOSITORY / "docs/quick-start.md").read_text()
+    # The routers' test runs the guide's copy.
+    settings = (examples / "traefik.yml").read_text().partition("\n")[2]
+    assert settings in (REPOSITORY / "docs/guides/bridge.md").read_text()
