@@ -86,7 +86,7 @@ class Applying:
             if not (is_back and error.reason.cause == "no_previous_release"):
                 raise
             # The file was reverted to the release beside which its canary ran.
-            known[change.name] = write(**patch | {"canary": None})
+            known[change.name] = write(create=False, **patch | {"canary": None})
 
     def wait(self, on_poll: Callable[[DeploymentView | AttachmentView], None]) -> None:
         """For all that the file has, changed or not. One list shows the many that have settled meanwhile."""
