@@ -19,14 +19,20 @@ class MultipartUpload:
     def __init__(self, key: str, draft: Draft) -> None:
         self.key = key
         self.draft = draft
-        self.ends_at = time.monotonic() + _ABANDONED_S
+        self._used_at = time.monotonic()
+        self._unwritten: set[int] = set()
+        """The offsets at which a write has failed, and none has succeeded since."""
         self.sizes: dict[int, int] = {}
         self._stride = 0
         self._begun = threading.Event()
         self.closed = False
 
+    @property
+    def ends_at(self) -> float:
+        return self._used_at + (_FAILED_S if self._unwritten else _ABANDONED_S)
+
     def offset_of(self, number: int, size: int) -> int:
-        self.ends_at = time.monotonic() + _ABANDONED_S
+        self._used_at = time.monotonic()
         if number == 1 and not self._begun.is_set():
             self._stride = size
             self._begun.set()
@@ -46,8 +52,11 @@ class MultipartUpload:
         try:
             self.draft.write(offset, block)
         except OSError:
-            self.ends_at = time.monotonic() + _FAILED_S
+            self._unwritten.add(offset)
             raise
+        finally:
+            self._used_at = time.monotonic()
+        self._unwritten -= {at for at in tuple(self._unwritten) if offset <= at < offset + len(block)}
 
     def close(self, parts: int) -> None:
         numbers = range(1, parts + 1)

@@ -330,3 +330,17 @@ async def test_an_upload_that_was_given_up_on_a_full_disk_does_not_keep_it_full(
     monkeypatch.setattr(multipart, "time", Mock(monotonic=lambda: time.monotonic() + 60))
     await pair.mirror.writer().bucket.sizes("v1/data")
     assert not _drafts(pair.mirror)
+
+
+def test_no_later_part_gives_such_an_upload_its_hour_back_until_the_failed_one_is_written(monkeypatch):
+    monkeypatch.setattr(multipart, "time", Mock(monotonic=(now := Mock(return_value=0.0))))
+    draft = Mock(write=Mock(side_effect=[OSError(errno.ENOSPC, "the disk is full"), None, None]))
+    upload, block = multipart.MultipartUpload("key", draft), memoryview(bytes(5))
+    upload.offset_of(1, 10)
+    with pytest.raises(OSError, match="full"):
+        upload.write(upload.offset_of(2, 10) + 5, block)
+    now.return_value = 20.0
+    upload.write(again_at := upload.offset_of(2, 10), block)
+    assert 40 < upload.ends_at < 60
+    upload.write(again_at + 5, block)
+    assert upload.ends_at > 3600
