@@ -41,9 +41,11 @@ class Doubts:
         return start.name in self.replicas or (start.name in self._disproved and start.is_serving)
 
     def opened(self, now: float) -> None:
-        self._disproved = {name: at for name, at in self._disproved.items() if at > now - LONGEST_READ_S}
-        known = self._state.starts
-        self._disproved |= {n: now for n in self.replicas if not (n in known and known[n].is_serving)}
+        known, since = self._state.starts, now - LONGEST_READ_S
+        doubted = (self._disproved | dict.fromkeys(self.replicas, now)).items()
+        self._disproved = {
+            n: at for n, at in doubted if at > since and not (n in known and known[n].is_serving)
+        }
         self._committed_at, self.expected_by = now, now + FAILOVER_S
         replicas = (each for each in self._state.starts.values() if not each.member)
         self.replicas = {each.name for each in replicas if each.is_serving and not self._is_reported(each)}
