@@ -137,12 +137,12 @@ class JudgedFleet(Fleet):
             for start in self.replicas
             if start.spec == deployment.spec
             and start.state is not State.STOPPING
-            and not start.to_replace
             and not (self.is_absent(start) or self.catalog.machines[start.machine].duty is Duty.DRAINING)
         ]
         if deployment.halted:
             self.counts["retries"] += 1
-            assert sum(start.name not in self._before_halt for start in new) <= 1, "more than one retry"
+            retries = [each for each in new if not (each.name in self._before_halt or each.to_replace)]
+            assert len(retries) <= 1, "more than one retry"
         elif deployment.canary:
             self.counts["canaries"] += 1
             assert len(new) <= deployment.canary, "canary"

@@ -1,5 +1,6 @@
 """A restart replaces every replica within the limits of a roll, and makes no release."""
 
+import pytest
 from msgspec.structs import replace
 
 from tests.support.policy.deployments import change, chat, deployed, restored
@@ -71,3 +72,21 @@ def test_a_team_cannot_start_anothers_version_by_it():
     command = commands.ChangeDeployment("chat", DeploymentChanges(), asker=commands.Asker("ours", ("rival",)))
     assert fleet.submit(command).refusal is None
     assert fleet.submit(replace(command, restart=True)).refusal.cause == "not_its_own"
+
+
+@pytest.mark.parametrize("min_ready_s", [0, 20])
+@pytest.mark.parametrize(("canary", "machines", "dip"), [(1, 8, 0), (2, 5, 0), (2, 4, 1)])
+def test_a_canary_serves_on_no_more_replicas_during_it(
+    canary: int, machines: int, dip: int, min_ready_s: int
+):
+    fleet = deployed(machines, 4, drain_s=0)
+    change(fleet, version="a:2", canary=canary, min_ready_s=min_ready_s, max_surge=4, max_unavailable=dip)
+    fleet.run(120)
+    old = names(fleet)
+    assert restart(fleet) is None
+    for _ in range(800):
+        fleet.run(0.25)
+        assert sum(start.spec.version == "a:2" for start in fleet.running()) <= canary
+        assert len(fleet.running()) >= 4 - dip
+    assert len(names(fleet) - old) == len(names(fleet)) == 4
+    assert sum(start.spec.version == "a:2" for start in fleet.running()) == canary

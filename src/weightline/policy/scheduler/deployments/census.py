@@ -169,9 +169,19 @@ class Census:
         return sum(s.state is State.RUNNING and s.name in self._health.troubles for s in self.current)
 
     @property
+    def restarting(self) -> int:
+        """A canary's places whose replica a restart has yet to stop. The good release takes each first."""
+        if not self.plan.is_partial or self.plan.is_retry:
+            return 0
+        marked = (s for s in self.old if s.to_replace and s.spec == self.plan.new and not self.is_drained(s))
+        count = sum(self.condition(s) is not Condition.UNREACHABLE or self.is_awaited(s) for s in marked)
+        return max(0, min(count, self.plan.wanted - len(self.current)))
+
+    @property
     def missing(self) -> int:
         """How many more replicas of the new release the plan wants."""
-        return self.plan.wanted - len(self.current) - countOf(self.moving.values(), self.plan.new)
+        moving = countOf(self.moving.values(), self.plan.new)
+        return self.plan.wanted - len(self.current) - moving - self.restarting
 
     def not_moving(self, starts: list[Start]) -> list[Start]:
         return [start for start in starts if start.name not in self.moving] if self.moving else starts

@@ -231,7 +231,7 @@ class Rollout:
     def _start_missing(self) -> Reason | None:
         """Returns why there is no room for more of the new release."""
         census, deployment, plan = self._census, self._deployment, self._plan
-        goal = plan.kept - plan.lent
+        goal = plan.kept - plan.lent + census.restarting
         if not (plan.is_retry or census.new_serves or deployment.has_served):
             # Until the new release serves, it is entrusted with no loss. It may use `max_unavailable`.
             floor = min(deployment.standing, deployment.replicas - deployment.limits.max_unavailable)
@@ -396,7 +396,8 @@ class Rollout:
             self._dip(lack, census.serving_old, min(self._budget, above_kept + plan.lent), refusal)
             self._has_displaced |= plan.lent > 0 and len(census.old) - plan.kept < above_kept
         if (good := self._stand_in) and self._lacking_stand_ins > 0 and not self._supply.hindrance(good):
-            goes = census.must_go if len(census.staying_old) < plan.kept else census.is_drained
+            is_short = len(census.staying_old) < plan.kept + census.restarting
+            goes = census.must_go if is_short else census.is_drained
             candidates = list(filter(goes, census.serving_old))
             self._dip(Lack(good, self._lacking_stand_ins), candidates, self._budget, self._stand_in_refusal)
 
