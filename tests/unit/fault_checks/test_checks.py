@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from tests.support.faults.checks.history import History
-from tests.support.faults.checks.slowness import reopenings
+from tests.support.faults.checks.slowness import AWAITING_FACTS, reopenings, slow_return
 from tests.support.faults.checks.witnessed import interrupted_faults, witnessed_faults
 from tests.support.faults.made_up import (
     BAD_READ,
@@ -314,6 +314,27 @@ SOUND = [
 @pytest.mark.parametrize(("check", "extra"), BROKEN)
 def test_a_broken_promise_is_reported(check, extra):
     assert check in reported(extra)
+
+
+@pytest.mark.parametrize(
+    ("route", "origin_until", "told_at", "is_slow"),
+    [
+        ("POST /v1/starts", 44, 43, False),
+        ("POST /v1/starts", 25, 43, True),
+        ("POST /v1/starts", 44, 25, True),
+        (LIVE, 44, 43, True),
+    ],
+)
+def test_only_starts_wait_after_a_restore_while_the_origin_ails_and_they_say_so(
+    route, origin_until, told_at, is_slow
+):
+    record = [
+        loss(10, 20) | {"at": 50},
+        fault(15, origin_until, "trickle", "origin"),
+        error(told_at, "POST /v1/starts", 429, AWAITING_FACTS, body=BODY),
+        through_client(45, route, sent=12, body=BODY),
+    ]
+    assert any(slow_return(History(sorted(record, key=lambda one: one["at"])))) == is_slow
 
 
 @pytest.mark.parametrize("extra", SOUND)

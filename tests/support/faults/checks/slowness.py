@@ -20,6 +20,7 @@ from tests.support.faults.record import Entry
 
 SLOW = {"delay", "loss", "slow-link", "slow-disk", "spoil-link", "stall-disk"}
 SLOW_MINORITY_S = 3
+AWAITING_FACTS = "recovering_retirements"
 FIRST_S = 5
 # A trickle gives 45 kB in this time. The slowest link that the suite uses gives 4 MB.
 FETCH_WINDOW_S, FETCH_BYTES = 15, 100_000
@@ -69,6 +70,18 @@ def slow_minority(history: History) -> Iterator[Violation]:
             yield Violation("slow_minority", f"{seconds:.1f} s for {shown} during {fault}")
 
 
+def _awaiting_origin(history: History) -> list[Span]:
+    """A restored catalog starts nothing until it has read the origin. It must say so meanwhile."""
+    told = [one["at"] for one in history.of["call"] if AWAITING_FACTS in str(one["status"] and one["reply"])]
+    return [
+        (max(fault["began"], loss["reopened"]), min(fault["at"], max(during)))
+        for loss in history.of["loss"]
+        for fault in history.troubles["origin"]
+        if fault["began"] < loss["reopened"] < fault["at"]
+        and (during := [at for at in told if loss["reopened"] < at < loss["at"]])
+    ]
+
+
 def returns(history: History) -> Iterator[tuple[float, Entry]]:
     """For each stretch in which a Python client was not served, its longest part with no controller fault."""
     excused = [(one["began"], one["at"]) for one in _controller_faults(history) + history.troubles["catalog"]]
@@ -79,7 +92,8 @@ def returns(history: History) -> Iterator[tuple[float, Entry]]:
             since = min(since, call["sent"])
             if call["status"] or call is calls[-1]:
                 if call["at"] - since > 1:
-                    yield max(gaps(since, call["at"], excused)), call
+                    is_start = call["method"] == "POST" and call["path"] == "/v1/starts"
+                    yield max(gaps(since, call["at"], excused + _awaiting_origin(history) * is_start)), call
                 since = math.inf
 
 
