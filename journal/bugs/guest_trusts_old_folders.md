@@ -10,6 +10,6 @@
 
 **Test.** `nor_does_one_on_folders_from_before_its_join_even_after_a_restore` in `tests/support/simulation/restore_stories.py`, and `test_a_guest_that_0_8_0_grew_does_not_open_alone_on_a_folder_from_before`.
 
-**Cost.** One command in the upgrade of a guest of one controller.
+**Cost.** One setting in the upgrade of a guest of one controller. That word was at first `accept-loss`, which [lost writes](guest_upgrade_loses_queued_starts.md).
 
 **A limit.** Folders from after the join look like a power cut, after which a site that is cut off must go on.

@@ -133,6 +133,8 @@ class ControllerConfig(Config, kw_only=True):
     """The region that the cluster takes along with that name."""
     sites_file: FilePath | None = None
     """The records of sites that were made together, as by `weightline up`, and so need no invitations."""
+    never_grew: bool = False
+    """Your word that this guest has only ever had one controller. Its upgrade from 0.8.0 needs that."""
     local: bool = False
     """Whether `weightline up` made the cluster."""
 

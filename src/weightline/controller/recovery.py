@@ -268,10 +268,11 @@ class Recovery:
     async def _look_for_other_controllers(self) -> None:
         await self._recalled.wait()
         label, is_a_guest = self._catalog.replica.disk.label, self._is_guest or is_guest(self._lasting.sites)
+        # Release 0.8.0 let a guest grow, and only an operator can say that this one did not.
+        is_vouched_for = self._config.never_grew or self._config.local or self.is_drill
         if self._id_at_origin():
             await self.beacon.look()
-        # Release 0.8.0 let a guest grow, and only an operator can say that this one did not.
-        elif self.is_drill or not (is_a_guest and label and label.format < SOLE_GUESTS_LEVEL):
+        elif is_vouched_for or not (is_a_guest and label and label.format < SOLE_GUESTS_LEVEL):
             self._catalog.replica.rejoin.awaits_origin = False
 
     async def _foretell_growth(self, grown: Membership) -> None:

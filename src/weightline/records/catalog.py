@@ -30,7 +30,7 @@ STILL_RECOVERING = Reason(
 AWAITING_FACTS = Reason(
     Code.OVERLOADED,
     "the catalog was restored, and starts nothing until it has learned what was retired or deleted since the "
-    "backup; bring back the origin, or in a guest a trusted site",
+    "backup; bring back the origin and its mirrors, or in a guest a trusted site",
     "recovering_retirements",
 )
 

@@ -115,6 +115,17 @@ def test_a_guest_that_0_8_0_grew_does_not_open_alone_on_a_folder_from_before(tmp
         eventually(lambda: is_open(c0))
 
 
+def test_a_guest_that_never_grew_is_upgraded_with_no_loss_on_its_operators_word(tmp_path: Path) -> None:
+    with real_cluster(1, build("0.8.0", tmp_path), ["--guest"]) as cluster, client_of(cluster, "c0") as c0:
+        generation, config = c0.catalog().generation, cluster.root / "c0/config.toml"
+        cluster.release = None
+        config.write_text(f"never_grew = true\n{config.read_text()}")
+        cluster.stop("c0")
+        cluster.start("controller", "c0")
+        cluster.await_voters()
+        assert c0.catalog().generation == generation
+
+
 def test_a_controller_does_not_open_on_a_folder_from_before_a_restore() -> None:
     with real_cluster(controllers=1) as cluster, client_of(cluster, "c0") as c0:
         home, snapshot, backup = cluster.root / "c0", cluster.root / "snapshot", cluster.root / "backup"

@@ -246,9 +246,9 @@ class Replica:
         if self.rejoin.lost_disks and self.rejoin.awaits_origin:
             return (
                 f"the catalog is waiting for the origin, which alone can say whether {self.config.name} is "
-                "still the only controller, and which a guest lacks; mend the way to it or, only if this "
-                "folder was not put back from a copy, "
-                f"run `weightline catalog accept-loss {self.config.name}`"
+                "still the only controller; mend the way to it or, only if this folder was not put back "
+                f"from a copy, run `weightline catalog accept-loss {self.config.name}`; in a guest that has "
+                "never had another, set `never_grew = true` in config.toml and restart it instead"
             )
         if lost := self.rejoin.lost_disks:
             is_old = self.rejoin.is_left_behind(monotonic())
