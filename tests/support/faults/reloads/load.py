@@ -35,14 +35,16 @@ def runtimes(record: Path) -> Entry:
 
 
 class ReloadLoad(Load):
+    deployments = tuple(DEPLOYMENTS)
+
     def __init__(self, _: Local, *arguments: object) -> None:
         super().__init__(*arguments)
 
     async def play(self) -> None:
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=2)) as session:
             await asyncio.gather(
-                *(self._deploy(name, self._random(name)) for name in DEPLOYMENTS),
-                *(self._route(name, session) for name in DEPLOYMENTS),
+                *(self._deploy(name, self._random(name)) for name in self.deployments),
+                *(self._route(name, session) for name in self.deployments),
             )
 
     async def _deploy(self, name: str, rng: Random) -> None:
