@@ -45,6 +45,7 @@ class Trial:
         self._time("from a server's death to an endpoint", lambda: (server.kill(), self._endpoint(first.id)))
         self._time("that endpoint's first request", lambda: self._ask(self._endpoint(first.id)))
         self._empty()
+        client.scale("chat", VERSION, 0, runtime=self._engine, drain_s=0)
         self._raise_count("with no standby")
         self._empty()
 
@@ -76,7 +77,8 @@ class Trial:
             raise RuntimeError(f"the servers disagree: {self._tokens}")
 
     def _empty(self) -> None:
-        self._client.update_deployment("chat", replicas=0, standby=0)
+        """A deletion also ends the pause that follows the server's death."""
+        self._client.delete_deployment("chat")
         eventually(lambda: not list(self._client.starts(state="live")), PATIENCE_S)
 
 

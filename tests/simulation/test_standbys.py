@@ -22,6 +22,7 @@ def test_standbys_keep_their_promises_beside_the_other_features() -> None:
     assert not counts.get("failures"), errors
     assert min(counts["activated running"], counts["stood down"]) > SEEDS
     assert counts["activated groups"] and counts["activated placed"] and counts["restored activations"]
+    assert counts["standbys reloaded"]
 
 
 @pytest.mark.parametrize("breach", BREAKAGES)

@@ -10,7 +10,7 @@ from weightline.records.deployments import Wish
 from weightline.records.loads import MAIN, Load, Prestart, Step
 from weightline.records.plans import FetchDetail
 from weightline.records.reasons import Reason
-from weightline.records.starts import Member, Owner, Role, StartSpec
+from weightline.records.starts import IN_SERVICE, Member, Owner, Role, StartSpec
 
 
 class Phase(StrEnum):
@@ -73,7 +73,7 @@ class Holding(Data):
     request: str = ""
     was_draining: bool = False
     """Earlier orders had begun its drain, and the present ones show that the catalog has lost that."""
-    role: Role = Role()
+    role: Role = IN_SERVICE
     """The latest that any orders have given it."""
     ports: dict[str, int] = {}
 

@@ -207,6 +207,10 @@ class Role(Data):
     since: Stamp = ()
 
 
+IN_SERVICE = Role()
+"""That of most starts. Only this very object is left out of a message as a default."""
+
+
 class Member(Data):
     """A start's place in a replica of several machines."""
 
@@ -340,7 +344,9 @@ class Start(Data, tag="start"):
 
     @property
     def role(self) -> Role:
-        return Role(self.stands_aside, self.role_since)
+        return (
+            Role(self.stands_aside, self.role_since) if self.stands_aside or self.role_since else IN_SERVICE
+        )
 
     @property
     def why_aside(self) -> Reason | None:

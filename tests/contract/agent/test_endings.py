@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tests.support.agent.confined import home, needs_root, shell
 from tests.support.agent.launcher import is_gone, kill_servers, launcher, marked, until
 from tests.support.servers import engine
-from weightline.agent.launcher import ports
+from weightline.agent.launcher import ports, supervision
 from weightline.policy.agent import events
 from weightline.records.manifests import Manifest
 from weightline.records.starts import Start, StartSpec, State
@@ -55,6 +55,16 @@ async def test_a_dead_servers_worker_does_not_get_the_whole_grace(home):
         server.kill()
         await agent.next(start, events.ServerExited)
         assert is_gone(worker)
+
+
+async def test_a_replicas_death_is_told_at_once_while_its_worker_lingers(home, monkeypatch):
+    monkeypatch.setattr(supervision, "_EXPLAIN_ENDING_AFTER_S", 3600)
+    runtime = shell("(trap '' TERM; echo worker; exec sleep 600) & true")
+    async with launcher(home, {"r": runtime | {"ready": {"stdout": "worker"}}}) as agent:
+        agent.server(start := await agent.run("r", deployment="chat")).kill()
+        await agent.next(start, events.ServerExited)
+        told = [event.reason.cause for event in agent.seen(start, events.ServerTrouble) if event.reason]
+        assert told == ["processes_remain"]
 
 
 async def test_an_exit_is_told_while_the_daemon_is_slow_to_clean_up(home):

@@ -7,7 +7,7 @@ from weightline.policy.agent.actions import NoteWishes
 from weightline.records.attachments import Attachment, Target
 from weightline.records.deployments import RollLimits, Wish
 from weightline.records.loads import Step, Wanted
-from weightline.records.starts import StartSpec
+from weightline.records.starts import Role, StartSpec
 
 __all__ = ["home"]
 
@@ -22,8 +22,10 @@ async def test_the_next_agent_finds_the_latest_although_the_notes_were_summed_up
         agent.servers.note_wishes(NoteWishes(start, None, {"kept": kept, "gone": gone}))
         for count in range(1_500):
             wish = Wish("chat", spec, count, RollLimits(), 0.0, revision=(1, count, 1))
-            agent.servers.note_wishes(NoteWishes(start, wish, {"gone": None}))
+            agent.servers.note_wishes(
+                NoteWishes(start, wish, {"gone": None}, role=(role := Role(True, wish.revision)))
+            )
     async with launcher(home, runtimes) as agent:
         (found,) = agent.events[0].adopted
-        assert (found.wish, found.attached) == (wish, (kept,))
+        assert (found.wish, found.attached, found.role) == (wish, (kept,), role)
         assert (await agent.move(start, Wanted("a", "a:1", 1))).step is Step.LOADED

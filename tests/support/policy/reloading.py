@@ -60,8 +60,9 @@ class ReloadingFleet(Fleet):
                 return replace(held, loads=(replace(load, step=Step.STAGED),))
             assert start.name not in self.in_hook, "an order changed during its hook"
             deployment = self.catalog.deployments.get("chat")
-            drained_s = self.elapsed_s - self._offered_s[start.replica_id]
-            assert not deployment or drained_s >= deployment.limits.drain_s, "a hook ran with no drain"
+            if deployment and not start.standby:
+                drained_s = self.elapsed_s - self._offered_s[start.replica_id]
+                assert drained_s >= deployment.limits.drain_s, "a hook ran with no drain"
             self.hooks_run.append(run)
             self.in_hook[start.name] = self.elapsed_s
         if start.name in self.in_hook:

@@ -51,13 +51,16 @@ class Judge:
                 _check_activation(state, deployment, old, start)
         kept = [s for s in self._before.values() if s.standby and s.state is not State.STOPPING]
         assert len(kept) <= deployment.standby, "too many standbys"
-        assert all(s.spec in (deployment.spec, deployment.last_good) for s in kept), "an old standby stays"
+        releases = deployment.spec, deployment.last_good
+        assert all(s.spec in releases or s.reload for s in kept), "an old standby stays"
+        self._counts["standbys reloaded"] += sum(s.spec != before.get(s.name, s).spec for s in kept)
 
 
 def _check_activation(state: CatalogState, deployment: Deployment, old: Start, new: Start) -> None:
     releases = (deployment.target, deployment.last_good)
     assert new.spec in releases and not state.versions[new.spec.version].retired, "an old release serves"
     assert all(state.machines[name].duty is Duty.ACTIVE for name in new.machines), "it passed a cordon"
+    assert not old.reload, "it was activated between two releases"
     assert not (new.yields_to or old.yields_to), "it was activated while it gave way"
     assert old.state is not State.RUNNING or (new.is_serving, new.endpoint) == (True, old.endpoint), (
         "an activation took more than one commit"

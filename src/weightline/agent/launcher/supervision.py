@@ -55,6 +55,8 @@ _FEWEST_FAILURES = 3
 _DISK_WAIT_S = 5.0
 _RESUME_EVERY_S = 5.0
 _EXPLAIN_ENDING_AFTER_S = 1.0
+_EXPLAIN_DEATH_AFTER_S = 0.2
+"""For a deployment's replica, which stays among the endpoints until then. Most exits take less."""
 _COMMAND_TIMEOUT_S = 60.0
 _UNHEALTHY_BEFORE = Reason(Code.NOT_READY, "its health check failed before its agent restarted", "unhealthy")
 
@@ -377,8 +379,12 @@ class Supervisor:
         await self._ending.wait()
         watching.cancel()
         began, unheeded_s = time.monotonic(), 0.0
+        start, notes = self._launched.start, self._keeper.notes
+        has_died = start.deployment and not (start.member or notes.stopped) and notes.status is not None
+        wait_s = _EXPLAIN_DEATH_AFTER_S if has_died else _EXPLAIN_ENDING_AFTER_S
         while True:
-            await asyncio.sleep(_EXPLAIN_ENDING_AFTER_S)
+            await asyncio.sleep(wait_s)
+            wait_s = _EXPLAIN_ENDING_AFTER_S
             notes = self._keeper.notes
             is_killed = notes.killed or self._is_killed
             is_overdue = time.monotonic() - began > EXPLAIN_AFTER_S + (

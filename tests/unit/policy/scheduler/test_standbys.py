@@ -7,13 +7,14 @@ from msgspec.structs import replace
 
 from tests.support.policy.attaching import AttachingFleet
 from tests.support.policy.deployments import LOAD_S, change, chat, crash, move, run_until
+from tests.support.policy.reloading import ReloadingFleet
 from tests.support.policy.scheduling import Fleet, holding, manifest
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
-from weightline.records.starts import Start, State
+from weightline.records.starts import Start, StartSpec, State
 
 
 def deployed(replicas: int, standby: int, size: int = 8, **more: object) -> AttachingFleet:
@@ -307,3 +308,22 @@ def test_the_disk_room_of_their_attachments_goes_to_a_start_and_stays_its_own(ma
     assert start.state is State.QUEUED
     change(fleet, replicas=1)
     assert not serving(fleet)
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_they_reload_in_place_and_serve_no_release_before_they_have_it(machines):
+    fleet = ReloadingFleet(2 * machines)
+    fleet.publish("m:1", "m:2", "m:3")
+    fleet.scale(StartSpec("m:1", machines=machines), 2, drain_s=0, max_unavailable=1)
+    fleet.run(10)
+    change(fleet, replicas=1, standby=1)
+    change(fleet, version="m:2", reload=True)
+    fleet.run(20)
+    assert [start.spec.version for start in standbys(fleet)] == ["m:2"] and not fleet.ended
+    change(fleet, replicas=0, standby=2)
+    change(fleet, version="m:3", reload=True)
+    run_until(fleet, lambda: fleet.in_hook)
+    change(fleet, replicas=2)
+    assert not serving(fleet)
+    fleet.run(20)
+    assert [start.spec.version for start in fleet.offered()] == ["m:3"] * 2

@@ -174,10 +174,11 @@ class Deployments:
         self._start_ended, self._openings = False, (self._context.planner.openings, releases)
 
     def _within_bounds(self, names: Iterable[str], unknown: Container[str]) -> Iterator[str]:
-        work, replicas = 0, self._cache.state.starts_of_deployment
+        work, replicas, standbys = 0, self._cache.state.starts_of_deployment, self._cache.state.standbys_of
         for name in (name for name in names if name not in unknown):
             yield name
-            if (work := work + WORK_A_PASS + len(replicas[name])) >= WORK_A_STEP // 2:
+            work += WORK_A_PASS + len(replicas[name]) + len(standbys.get(name, ()))
+            if work >= WORK_A_STEP // 2:
                 return
 
     def _note_changed_versions(self) -> None:

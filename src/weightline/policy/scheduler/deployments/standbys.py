@@ -5,7 +5,7 @@ that it has too many of. The rest of a pass never sees them. Each is in one of t
 
 1. *Standing down.* It has left the endpoints, and drains like a replica that is stopped.
 2. *Starting.* It was made as a standby, or was taken over before it had served.
-3. *Ready.* Only its reason keeps it out of the endpoints.
+3. *Ready.* Only its reason keeps it out of the endpoints. If its deployment reloads, so does it.
 """
 
 import math
@@ -21,6 +21,7 @@ from weightline.policy.scheduler.deployments.plan import STEADY_AFTER_S, Plan
 from weightline.policy.scheduler.deployments.shares import may_activate, standbys_allowed
 from weightline.records.deployments import Deployment
 from weightline.records.levels import STANDBYS_LEVEL
+from weightline.records.loads import Ability, Goal
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import UNKILLABLE, Role, Start, StartSpec, State
@@ -42,6 +43,8 @@ class Standbys:
         self._allowed, self._saved_s = 0, list[float]()
         self._back_off, self._failed_on = BackOff(), dict[str, None]()
         self._next_look_s = math.inf
+        self._fit: list[int] | None = None
+        """How many it would keep in each state, once a pass has had to know."""
 
     @property
     def is_due(self) -> bool:
@@ -54,7 +57,7 @@ class Standbys:
     def prepare(self, deployment: Deployment, plan: Plan) -> None:
         """Standbys run the release that the next replica would, or the one that would replace a loss."""
         is_untried = deployment.standing > 0 and not deployment.has_served
-        self._deployment = deployment
+        self._deployment, self._fit = deployment, None
         self._release = plan.good if plan.good and (plan.is_partial or is_untried) else plan.new
         known = self._cache.state.deployments[deployment.name]
         self._allowed = standbys_allowed(self._context, known) if known.standby else 0
@@ -77,9 +80,13 @@ class Standbys:
         """Keeps a replica that would be stopped, unless it has enough that are as far."""
         if not self._allowed or replica.reason or replica.reload or replica.yields_to:
             return False
-        rivals = sum(_progress(each) <= _progress(replica) for each in self._live if not self._is_unfit(each))
+        if self._fit is None:
+            states = [each.state for each in self._live if not self._is_unfit(each)]
+            self._fit = list(map(states.count, _FURTHEST_FIRST))
+        rivals = sum(self._fit[: _progress(replica) + 1])
         if rivals >= self._allowed or self._is_unfit(replica) or not self._is_heard(replica):
             return False
+        self._fit[_progress(replica)] += 1
         role = Role(True, self._cache.stamp())
         self._rewrite(replica, lambda each: roles.in_role(each, role))
         return True
@@ -93,7 +100,7 @@ class Standbys:
         for start in self._best_first():
             if start.stands_down and not self._is_heard(start):
                 continue  # After a restore it may be serving.
-            if kept >= self._allowed or self._is_unfit(start):
+            if kept >= self._allowed or (self._is_unfit(start) and not self._reloads(start)):
                 self._context.starts.stop(start)
                 continue
             kept += 1
@@ -104,8 +111,8 @@ class Standbys:
         why = self._launch(lack) if lack > 0 and may_launch else None
         why = why or (_SHARED_OUT if self._allowed < deployment.standby else None)
         before, saved_s, self._saved_s = deployment.why_fewer_standbys, self._saved_s, []
-        is_in_doubt = any(start.trouble or start.state is State.QUEUED for start in self._live)
-        self._next_look_s = self._cache.working_s + LOOK_AGAIN_S if lack > 0 or is_in_doubt else math.inf
+        is_changing = any(not (start.standby and self._is_ready(start)) for start in self._live)
+        self._next_look_s = self._cache.working_s + LOOK_AGAIN_S if lack > 0 or is_changing else math.inf
         return replace(
             deployment,
             # A refusal's wording may change at each look, which is not worth a commit.
@@ -164,7 +171,8 @@ class Standbys:
         return is_sound and (start.stands_down or may_activate(self._context, start))
 
     def _is_unfit(self, start: Start) -> bool:
-        return start.spec != self._release or self._bar_to(start.spec) or self._is_spent(start)
+        is_other = start.spec != self._release or start.reload is not None
+        return is_other or self._bar_to(start.spec) or self._is_spent(start)
 
     def _is_spent(self, start: Start) -> bool:
         """Whether it could not be activated where it is, or would not be what is started today."""
@@ -179,6 +187,25 @@ class Standbys:
             and not start.serves_an_outside_server(each.spec.default_runtime)
             for each in self._machines_of(start)
         )
+
+    def _reloads(self, start: Start) -> bool:
+        """Takes it a step towards the release in place, if it can be. It has no requests to drain."""
+        context, release, ordered = self._context, self._release, start.reload
+        is_asked = self._deployment.reload and not (self._deployment.restored or self._bar_to(release))
+        is_able = start.spec.reloads_to(release) and all(
+            each and each.spec.can(Ability.RELOAD, release.runtime) for each in self._machines_of(start)
+        )
+        if not (is_asked and is_able and start.standby and start.running_at) or self._is_spent(start):
+            return False
+        if start.is_loading:
+            return True
+        if start.spec == release:
+            context.reloads.withdraw(start)
+        elif ordered is None or ordered.version != release.version:
+            context.reloads.stage(start, release)
+        elif context.reloads.is_staged(start) and context.attachments.may_reload(start.name):
+            context.reloads.load(start)
+        return ordered is None or ordered.goal is not Goal.GONE
 
     def _drain(self, start: Start) -> None:
         """Begins its drain, or makes it a standby once that is over."""
