@@ -26,6 +26,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [mirrors](mirrors.md) | A second store: who knows of it, which store a fetch reads, and what a purge clears | |
 | [attachments](attachments.md) | Records for 10,000 adapters, handing them over in a roll, and what routers are told | |
 | [groups](groups.md) | What stands for a replica of several machines, and how one is replaced | |
+| [standby-replicas](standby-replicas.md) | Replicas that stand by: their activation, their drain, and what a restore makes of them | |
 | [reloading-rolls](reloading-rolls.md) | Rolls that keep their processes, and the time from a publish until all serve it | |
 | [shared-caches](shared-caches.md) | Giving a compile cache to later replicas without a roll | |
 | [existing-programs](existing-programs.md) | A Hugging Face cache for servers and Pods, claims on PersistentVolumes, and `pull` | |
@@ -368,6 +369,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [dead_gateway_stalls_other_sites](bugs/dead_gateway_stalls_other_sites.md) | A gateway that died during a fetch was never replaced |
 | [dead_mount_stalls_every_launch](bugs/dead_mount_stalls_every_launch.md) | A dead mount inside a hidden folder stalled every launch |
 | [dead_plain_start_is_running_with_no_reason](bugs/dead_plain_start_is_running_with_no_reason.md) | After a power cut, a dead server outside a deployment was shown as well |
+| [dead_replica_is_listed_while_workers_linger](bugs/dead_replica_is_listed_while_workers_linger.md) | A dead replica stayed among the endpoints while its workers lingered |
 | [dead_server_is_running_with_no_reason](bugs/dead_server_is_running_with_no_reason.md) | After a power cut, a dead server was shown as `running` with no reason |
 | [dead_trial_replica_counts_as_lasting](bugs/dead_trial_replica_counts_as_lasting.md) | A trial's replica that had ended unseen counted as having lasted |
 | [deaf_standby_loses_the_fleet](bugs/deaf_standby_loses_the_fleet.md) | A standby that could not hear some machines declared them dead |
@@ -1085,6 +1087,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [stand_in_passes_max_surge](bugs/stand_in_passes_max_surge.md) | Stopping a roll's new replicas brought the old release back, beyond `max_surge` |
 | [stand_ins_take_a_rolling_groups_room](bugs/stand_ins_take_a_rolling_groups_room.md) | A roll to groups started and stopped stand-ins without end |
 | [standby_drops_healthy_endpoints](bugs/standby_drops_healthy_endpoints.md) | A controller with a broken link called healthy replicas silent |
+| [standby_hides_the_room_that_a_roll_frees](bugs/standby_hides_the_room_that_a_roll_frees.md) | A standby hid the disk room that a roll had freed |
 | [standby_locks_out_its_agents](bugs/standby_locks_out_its_agents.md) | A standby cluster locked out the agents that had enrolled in it |
 | [start_and_stop_wait_in_silence](bugs/start_and_stop_wait_in_silence.md) | `start` and `stop --wait` waited in silence |
 | [start_during_warming_stalls](bugs/start_during_warming_stalls.md) | A start that arrived during warming stalled |

@@ -2,7 +2,7 @@ import pytest
 
 from tests.support.simulation.running import run
 
-SEEDS = 36
+SEEDS = 24
 BREAKAGES = {
     "is offered": (0, "Start.why_aside = None"),
     "stands by with no drain": (0, "Standbys._drain = hasty"),

@@ -1,0 +1,72 @@
+# Replicas that stand by
+
+## The problem
+
+With a warm copy, Weightline's share of a start is 0.02 s, and a compiled vLLM on a CPU then needs 45 to 54 s. No further
+work on copies could shorten that. A replica that has started already can, with any engine. This entry is about the
+deployment's own loop. How standbys give way, and how idle GPUs are shared out, are decisions of their own.
+
+## Where a standby lives
+
+| Option | Why or why not |
+|---|---|
+| A second deployment beside each | An activation would move a start between deployments, with two rolls and two halts to keep in step |
+| A flag, with standbys among the deployment's replicas | About 25 places read that index: the census, quotas, halts, restores, endpoints. Each that forgot the flag would count a standby or offer it |
+| **A flag, and an index of their own** | Forgetting means that a standby is left out, which is right nearly everywhere. Seven places opt in: deletion, namesakes, ranks, restarts, the machines' wishes, attachments and the count of work |
+
+The existing judges of rolls read the same index, so they check unchanged that a standby counts for nothing.
+
+## When one is activated
+
+The rollout activates where it would have started a replica, for the new release and for stand-ins. So surge, canaries,
+halts and quotas need no rule of their own. Two things go beyond that.
+
+- **The pause after failures holds back no ready standby.** It exists to prevent a busy loop, and there are only so many
+  standbys. With it, a second crash soon after the first would wait 2 s, and a third 4 s.
+- **A replica that has left the endpoints gets a standby beside it at once,** within the surge and the quota. Waiting for
+  its end takes up to 3 s for lingering workers, up to 15 s for a silent machine, and `unhealthy_timeout` for a hang.
+  The first idea was to count it as absent. That would have launched a cold replica, and perhaps preempted for it, a
+  moment before its own GPUs came free. Letting it be stopped as surplus would have ended it as `stopped`, so that no
+  crash counted towards a halt. It now stays until it fails or recovers.
+
+A replica's age begins again at its activation. Otherwise a release that crashes on its first request would be proven by
+its time as a standby, and the old replicas would go at once.
+
+In a roll, standbys keep the good release until the new one has served, since until then a loss is replaced by the good
+one. At a count of 0 nothing can serve, so they take the new release at once. At first none was launched while a roll
+lacked replicas. A test showed that this meant the whole roll, so each step paid a full start-up. Now later steps find a
+standby that has a head start. A deployment that reloads does so with its standbys too, since a release every five
+minutes would otherwise keep them starting for a fifth of the time.
+
+## Lowering the count
+
+A start never goes back from `stopping`, and clients rely on that. So a replica that is to stand by stays `running` with a
+reason, and drains on the usual timer. It gets the flag only afterwards, because anything that has the flag may be
+killed. A count that comes back during the drain now takes the replica back, where it used to need a new one.
+
+## After a restore
+
+A standby in the backup may be serving, and one that was made since has no record.
+
+| Option | Why or why not |
+|---|---|
+| All serve | They would be listed with nobody asking, pass quotas and canaries, and raise the count, which a restore takes from what it finds |
+| The backup's word | A replica with traffic would be killed with no drain |
+| The agent's word alone | Routers hear of an activation from a controller, so the agent may have missed the last one |
+| **The agent's word, and a drain** | Each change of role has a stamp, which the agent keeps with the server's notes. The later stamp wins. Whatever is then still a standby drains once more, from when its machine is heard |
+
+That costs a drain period after each restore, in which the standbys' GPUs do not count as free. An agent of 0.8.0 drops
+the limit from the settings that it keeps, so a restore during an upgrade may set it back to 0.
+
+## Checks
+
+`python -m tests.simulation --standbys` runs seven of the simulated worlds, the judged rolls and a story of restores, each
+with standbys and a moving count. It found [one bug](bugs/standby_hides_the_room_that_a_roll_frees.md). Two seeds failed
+with no standby involved, on what those worlds assume, and are left as they are:
+
+- The world of deadlines gives an agent 1 s after a pause, but an agent that wakes past its deadline waits up to 10 s for
+  orders.
+- The world of attachments expects its deployment to find room, but starts that nobody stops can fill the fleet.
+
+## Measurements
+
