@@ -1,6 +1,7 @@
 """Standbys serve in one commit when they are needed, and count for nothing until then."""
 
 from itertools import product
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -17,8 +18,8 @@ from weightline.records.reports import Phase
 from weightline.records.starts import Start, StartSpec, State
 
 
-def deployed(replicas: int, standby: int, size: int = 8, **more: object) -> AttachingFleet:
-    fleet = AttachingFleet(size)
+def deployed(replicas: int, standby: int, size: int = 8, each: int = 1, **more: object) -> AttachingFleet:
+    fleet = AttachingFleet(size, each, racks=2)
     for machine, version in product(fleet.catalog.machines, ("m:1", "m:2")):
         fleet.hold(machine, version)
     fleet.loads = lambda start: fleet.age_s(start) < LOAD_S
@@ -327,3 +328,59 @@ def test_they_reload_in_place_and_serve_no_release_before_they_have_it(machines)
     assert not serving(fleet)
     fleet.run(20)
     assert [start.spec.version for start in fleet.offered()] == ["m:3"] * 2
+
+
+def test_a_ready_standby_changes_places_with_a_replica_that_is_still_starting():
+    fleet = deployed(0, 1, size=2)
+    waiting = fleet.unhealthy = ready(fleet)
+    fleet.run(1)
+    change(fleet, replicas=1)
+    asked_at = fleet.now
+    fleet.run(2)
+    fleet.unhealthy = set()
+    fleet.run(0.25)
+    assert serving(fleet) == waiting and fleet.catalog.starts[min(waiting)].waits_from == asked_at
+    fleet.run(LOAD_S)
+    assert len(ready(fleet)) == 1 and not fleet.ended
+
+
+def test_all_the_replicas_of_a_silent_machine_get_standbys_beyond_the_surge():
+    fleet = deployed(4, 4, size=2, each=4, max_surge=1)
+    fleet.silence("m0")
+    fleet.run(5)
+    assert len(serving(fleet)) == 4 and not fleet.ended
+
+
+def test_the_replicas_stay_spread_beside_standbys():
+    fleet, rng = deployed(1, 4, size=4, each=8), Random(1)
+    for _ in range(40):
+        change(fleet, replicas=(count := rng.randint(1, 4)))
+        fleet.run(25)
+        machines = (fleet.catalog.machines[fleet.catalog.starts[name].machine] for name in serving(fleet))
+        assert len({machine.spec.rack for machine in machines}) == min(2, count)
+
+
+def test_one_on_a_machine_that_no_longer_suits_it_is_replaced():
+    fleet = deployed(0, 1, size=2)
+    (first,) = standbys(fleet)
+    fleet.spec = replace(fleet.spec, default_runtime=None)
+    fleet.join(first.machine, "restarted")
+    fleet.run(3 * LOAD_S)
+    assert len(ready(fleet)) == 1 and first.name in fleet.ended
+
+
+def test_a_replica_that_is_still_queued_is_stopped_and_not_kept():
+    fleet = deployed(0, 0, size=1)
+    fleet.stuck.add("m0")
+    change(fleet, replicas=1)
+    (queued,) = fleet.catalog.starts
+    change(fleet, replicas=0, standby=1)
+    assert queued in fleet.ended
+
+
+def test_at_zero_they_try_a_new_attachment_themselves():
+    fleet = deployed(0, 2)
+    fleet.attach("all", "a:1")
+    fleet.run(10)
+    change(fleet, replicas=2)
+    assert list(fleet.routed("all").values()) == ["a:1"] * 2

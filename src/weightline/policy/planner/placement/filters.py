@@ -34,6 +34,7 @@ class Need(NamedTuple):
     """The racks of its group's other members."""
     doomed: frozenset[str] = frozenset()
     """The replicas that those members preempt, while none of them is booked."""
+    standby: bool = False
 
     def room_bytes(self) -> int:
         return self.version.room_bytes

@@ -36,18 +36,18 @@ class Placing:
         suspects: Collection[str] = (),
         survivors: Mapping[int, str] = {},
         preempts: bool = True,
-        closed: Mask = 0,
+        closed: Mask | None = None,
     ) -> list[Assignment] | Reason:
         """A machine for every rank, or for none. It books nothing: the caller applies the starts.
 
         `suspects` are tried last. `survivors` has the machines of the group that this one replaces, by rank.
-        `closed` adds to `avoid`.
+        `closed` is given for a standby, and adds to `avoid`.
         """
         wish, fleet, size = self._needs.of(spec, deployment, avoid), self._fleet, spec.machines or 1
         if isinstance(wish, Reason):
             return wish
-        if closed:
-            wish = wish._replace(avoided=wish.avoided | closed)
+        if closed is not None:
+            wish = wish._replace(avoided=wish.avoided | closed, standby=True)
         if survivors and size == 1:
             wish = wish._replace(
                 near=fleet.mask(survivors.values()) & (wish.version.holders | wish.version.incoming)

@@ -46,7 +46,7 @@ class Spreading:
         stays = live and not ended and bool(self._fleet.dependable & host.bit)
         if stays == (start.name in self._racks):
             return
-        release = _release(start.deployment or "", start.spec)
+        release = _release(start.deployment or "", start.spec, start.standby)
         by_rack, by_machine = self._replicas.setdefault(release, (Spread(), Spread()))
         rack = self._racks.setdefault(start.name, host.spec.rack) if stays else self._racks.pop(start.name)
         by_rack.count(rack, self._fleet.having("rack", rack), 1 if stays else -1)
@@ -56,7 +56,10 @@ class Spreading:
 
     def preferred(self, need: Need, candidates: Mask) -> Mask:
         """Some of the candidates, and at least one."""
-        if need.deployment and (spreads := self._replicas.get(_release(need.deployment, need.spec))):
+        # A standby keeps apart from the other standbys, and then from the replicas. Those heed no standby.
+        kinds = (True, False) if need.standby else (False,) if need.deployment else ()
+        releases = (_release(need.deployment or "", need.spec, standby) for standby in kinds)
+        for spreads in filter(None, map(self._replicas.get, releases)) if kinds else ():
             (by_rack, by_machine), size = spreads, need.spec.machines or 1
             candidates = shun(candidates, by_rack.with_more_than(by_rack.total // 2))
             # A machine has at most one member of each group.
@@ -70,6 +73,6 @@ class Spreading:
         return candidates
 
 
-def _release(deployment: str, spec: StartSpec) -> _Release:
+def _release(deployment: str, spec: StartSpec, standby: bool) -> _Release:
     named = (frozenset(each.items()) for each in (spec.params, spec.labels, spec.with_versions))
-    return deployment, spec.version, spec.runtime, spec.gpus, spec.machine, spec.machines, *named
+    return deployment, standby, spec.version, spec.runtime, spec.gpus, spec.machine, spec.machines, *named

@@ -174,7 +174,10 @@ class Spreading:
         having = sum(map(self._has_it, serving))
         unchosen = (outdated.keys() | current.keys()) - {each.name for each in chosen}
         is_elsewhere = any(self._has_it(id) and self._state.starts[id].is_serving for id in unchosen)
-        is_tried = any(current[id].stage is Stage.LOADING for id in serving)
+        # With none that serves, a standby can try a new version, but cannot clear a suspect.
+        ready = (each.name for each in chosen if each.standby and each.running_at and not each.trouble)
+        trying = serving or ([] if self._wish.company else list(ready))
+        is_tried = any(current[id].stage is Stage.LOADING for id in trying)
         is_tried = is_tried or any(map(self._bindings.is_in_hook, current.values()))
         is_tried = is_tried or any(map(self._bindings.trials.is_under_way, current.values()))
         refusals = sum(
@@ -193,7 +196,7 @@ class Spreading:
                 needs_copy = old or replica.group or (len(chosen) > 1 and not self._wish.proven)
                 if (old and swaps <= 0) or (needs_copy and not self._bindings.is_staged(binding)):
                     continue
-                if not self._wish.proven and (is_tried or not may_try or not replica.is_serving):
+                if not self._wish.proven and (is_tried or not may_try or replica.name not in trying):
                     continue
                 if self._sparing.awaits_verdict:
                     self.has_spared = True

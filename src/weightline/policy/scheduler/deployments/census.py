@@ -162,11 +162,13 @@ class Census:
         return sum(self.condition(start) is Condition.PROVEN for start in self.current)
 
     @property
-    def ailing(self) -> int:
-        """How many current replicas have left the endpoints, and get a ready standby beside them."""
+    def ailing(self) -> tuple[int, int]:
+        """How many current replicas have left the endpoints and may get a standby, and how many are silent."""
         if not self._deployment.standby or self.plan.is_partial or self.plan.holds:
-            return 0
-        return sum(s.state is State.RUNNING and s.name in self._health.troubles for s in self.current)
+            return 0, 0
+        running = (start.name for start in self.current if start.state is State.RUNNING)
+        troubles = list(filter(None, map(self._health.troubles.get, running)))
+        return len(troubles), sum(each.code is Code.MACHINE_SILENT for each in troubles)
 
     @property
     def restarting(self) -> int:

@@ -1,7 +1,8 @@
-"""Which serving replicas to stop first, so that about half of the rest survive any one machine or rack."""
+"""Which replicas to stop or to activate first, so that about half survive any one machine or rack."""
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from functools import partial
 
 from weightline.records.machines import Machine
 from weightline.records.starts import Start
@@ -11,11 +12,7 @@ def crowding(
     candidates: Sequence[Start], serving: Sequence[Start], count: int, machines: Mapping[str, Machine]
 ) -> list[Start]:
     """The first candidates whose machine, and then those whose rack, has over half of `count` replicas."""
-
-    def places(start: Start) -> tuple[str, str]:
-        machine = machines.get(start.machine or "")
-        return f"machine {start.machine}", f"rack {machine.spec.rack if machine else ''}"
-
+    places = partial(_places, machines)
     held = Counter(place for start in serving for place in places(start))
     chosen: dict[str, Start] = {}
     for level in range(2):
@@ -24,3 +21,23 @@ def crowding(
                 chosen[start.name] = start
                 held.subtract(places(start))
     return list(chosen.values())
+
+
+def spread_first(
+    candidates: Sequence[Start], serving: Sequence[Start], count: int, machines: Mapping[str, Machine]
+) -> list[Start]:
+    """All candidates. First come those that give no rack, and then no machine, over half of `count`."""
+    places = partial(_places, machines)
+    held = Counter(place for start in serving for place in places(start))
+    chosen: dict[str, Start] = {}
+    for levels in (2, 1, 0):
+        for start in (each for each in candidates if each.name not in chosen):
+            if all(held[place] < -(-count // 2) for place in places(start)[:levels]):
+                chosen[start.name] = start
+                held.update(places(start))
+    return list(chosen.values())
+
+
+def _places(machines: Mapping[str, Machine], start: Start) -> tuple[str, str]:
+    machine = machines.get(start.machine or "")
+    return f"machine {start.machine}", f"rack {machine.spec.rack if machine else ''}"

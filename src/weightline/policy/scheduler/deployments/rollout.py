@@ -105,6 +105,8 @@ class Rollout:
         self._stop_surplus()
         self._stop_replaced()
         refusal = None if deployment.stale else self._start_missing()
+        self._overtake(None if self._plan.is_retry else self._plan.new, census.current)
+        self._overtake(self._plan.good, census.old)
         if not (self.unfinished or deployment.stale):
             self._make_room(refusal)
         self._keep_room(refusal)
@@ -166,9 +168,10 @@ class Rollout:
     def _stop_surplus(self) -> None:
         census = self._census
         keep = max(self._plan.wanted, sum(map(census.is_spared, census.current)))
-        if (ailing := census.ailing) and len(census.current) - ailing <= keep and not self._deployment.shed:
+        ailing, silent = census.ailing
+        if ailing and len(census.current) - ailing <= keep and not self._deployment.shed:
             # Each recovers or fails by itself, and a failure must count.
-            keep = min(keep + ailing, self._deployment.most_replicas)
+            keep = min(keep + ailing, self._deployment.most_replicas + silent)
         if len(census.current) > keep:
             census.current = sorted(census.current_by_worth(), key=lambda start: not census.is_spared(start))
             unsure = sum(census.condition(start) is Condition.UNREACHABLE for start in census.current[:keep])
@@ -265,9 +268,21 @@ class Rollout:
             stands_in = self._lacking_stand_ins > 0
             count = min(census.missing, census.headroom(stands_in=stands_in))
             census.current += self.standbys.activate(new, count, only_ready=self._paused)
-            if census.missing <= 0 < (count := min(census.missing + census.ailing, census.headroom())):
+            ailing, silent = census.ailing
+            if census.missing <= 0 < (count := min(census.missing + ailing, census.headroom() + silent)):
                 count, _ = state.quotas.fit(owner_of(self._deployment.name, state.teams), new, count)
                 census.current += self.standbys.activate(new, count, only_ready=True)
+
+    def _overtake(self, spec: StartSpec | None, group: list[Start]) -> None:
+        """Ready standbys change places with replicas that have yet to serve."""
+        census = self._census
+        if spec and not self._plan.holds and self._deployment.name in self._cache.state.standbys_of:
+            slow = [start for start in census.starting(group) if start.spec == spec]
+            slow.sort(key=lambda start: (census.condition(start), start.name), reverse=True)
+            for start, ready in zip(slow, self.standbys.activate(spec, len(slow), True), strict=False):
+                self._cache.write(ready := replace(ready, wanted_at=start.waits_from))
+                census.stop(start, group, self.standbys.take)
+                group.append(ready)
 
     def _start_new(self) -> Reason | None:
         census, deployment, new = self._census, self._deployment, self._plan.new

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from weightline.policy.scheduler import roles
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.context import Context
+from weightline.policy.scheduler.deployments.crowding import spread_first
 from weightline.policy.scheduler.deployments.failures import BackOff
 from weightline.policy.scheduler.deployments.plan import STEADY_AFTER_S, Plan
 from weightline.policy.scheduler.deployments.shares import may_activate, standbys_allowed
@@ -64,21 +65,24 @@ class Standbys:
 
     def activate(self, spec: StartSpec, count: int, only_ready: bool = False) -> list[Start]:
         """Returns at most so many replicas of that release, which serve from this commit on or once ready."""
-        cache, activated = self._cache, list[Start]()
         if count <= 0 or not self._live or self._bar_to(spec):
-            return activated
-        for start in self._best_first():
-            is_of_use = start.spec == spec and (self._is_ready(start) or not (only_ready or start.running_at))
-            if len(activated) < count and is_of_use and self._may_serve(start):
-                change = partial(_active, role=Role(False, cache.stamp()), now=cache.now)
-                activated.append(self._rewrite(start, change))
-                if start.standby:
-                    self._saved_s.append(max(0.0, (start.running_at or cache.now) - start.created_at))
-        return activated
+            return []
+        cache, self._fit = self._cache, None
+        able = [start for start in self._best_first() if start.spec == spec and self._may_serve(start)]
+        ready = list(filter(self._is_ready, able))
+        starting = [] if only_ready else [start for start in able if start.running_at is None]
+        if len(ready) > count:
+            replicas = cache.state.starts_of_deployment[self._deployment.name].values()
+            staying = [each for each in replicas if each.spec == spec and each.is_serving]
+            ready = spread_first(ready, staying, len(staying) + count, cache.state.machines)
+        chosen = [*ready, *starting][:count]
+        self._saved_s += [max(0.0, (s.running_at or cache.now) - s.created_at) for s in chosen if s.standby]
+        change = partial(_active, role=Role(False, cache.stamp()), now=cache.now)
+        return [self._rewrite(start, change) for start in chosen]
 
     def take(self, replica: Start) -> bool:
         """Keeps a replica that would be stopped, unless it has enough that are as far."""
-        if not self._allowed or replica.reason or replica.reload or replica.yields_to:
+        if not self._allowed or replica.reason or replica.state is State.QUEUED:
             return False
         if self._fit is None:
             states = [each.state for each in self._live if not self._is_unfit(each)]
@@ -184,6 +188,7 @@ class Standbys:
             and each.duty is Duty.ACTIVE
             and each.spec.level >= STANDBYS_LEVEL
             and context.liveness.given_up_s(each.name) is None
+            and context.planner.suits(start.spec, each.name)
             and not start.serves_an_outside_server(each.spec.default_runtime)
             for each in self._machines_of(start)
         )
