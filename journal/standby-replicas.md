@@ -61,7 +61,10 @@ the limit from the settings that it keeps, so a restore during an upgrade may se
 ## Checks
 
 `python -m tests.simulation --standbys` runs seven of the simulated worlds, the judged rolls and a story of restores, each
-with standbys and a moving count. It found [one bug](bugs/standby_hides_the_room_that_a_roll_frees.md). Two seeds failed
+with standbys and a moving count. It found [hidden disk room](bugs/standby_hides_the_room_that_a_roll_frees.md), and that a
+deployment could take the name of an attachment that a standby had for itself. A model that tested the first version found
+that a ready standby never overtook a replica that was still starting, that activations could put all replicas in one
+rack, and that the surge held back the standbys of a silent machine. Two seeds failed
 with no standby involved, on what those worlds assume, and are left as they are:
 
 - The world of deadlines gives an agent 1 s after a pause, but an agent that wakes past its deadline waits up to 10 s for

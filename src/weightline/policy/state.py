@@ -325,9 +325,11 @@ class CatalogState:
     def attached_to(self, target: Target) -> list[Attachment]:
         return list(filter(None, map(self.attachment, self.attachments_of.get(target, ()))))
 
-    def replicas_of(self, target: Target) -> Iterable[Start]:
+    def replicas_of(self, target: Target, standbys: bool = False) -> Iterable[Start]:
         if target.is_start:
             return filter(None, [self.starts.get(target.name)])
+        if standbys:
+            return self.with_standbys(target.name)
         return self.starts_of_deployment.get(target.name, {}).values()
 
     def loads_on(self, machine: str) -> Iterator[tuple[str, str]]:

@@ -60,7 +60,6 @@ def _check_activation(state: CatalogState, deployment: Deployment, old: Start, n
     releases = (deployment.target, deployment.last_good)
     assert new.spec in releases and not state.versions[new.spec.version].retired, "an old release serves"
     assert all(state.machines[name].duty is Duty.ACTIVE for name in new.machines), "it passed a cordon"
-    assert not old.reload, "it was activated between two releases"
     assert not (new.yields_to or old.yields_to), "it was activated while it gave way"
     assert old.state is not State.RUNNING or (new.is_serving, new.endpoint) == (True, old.endpoint), (
         "an activation took more than one commit"

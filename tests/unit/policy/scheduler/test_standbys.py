@@ -11,6 +11,7 @@ from tests.support.policy.deployments import LOAD_S, change, chat, crash, move, 
 from tests.support.policy.reloading import ReloadingFleet
 from tests.support.policy.scheduling import Fleet, holding, manifest
 from weightline.records import commands
+from weightline.records.attachments import Target
 from weightline.records.deployments import DeploymentChanges
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
@@ -384,3 +385,9 @@ def test_at_zero_they_try_a_new_attachment_themselves():
     fleet.run(10)
     change(fleet, replicas=2)
     assert list(fleet.routed("all").values()) == ["a:1"] * 2
+
+
+def test_a_deployment_cannot_take_the_name_of_a_standbys_own_attachment():
+    fleet = deployed(0, 1)
+    assert fleet.attach("own", "a:1", to=Target(min(ready(fleet)), is_start=True)) is None
+    assert fleet.attach("own", "a:2").cause == "name_taken"

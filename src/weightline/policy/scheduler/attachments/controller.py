@@ -331,7 +331,7 @@ class Attachments:
 
     def _check_name(self, target: Target, alias: str) -> None:
         """A server knows each name once, so a replica and its deployment cannot both use one."""
-        for replica in self._state.replicas_of(target):
+        for replica in self._state.replicas_of(target, standbys=True):
             other = Target(replica.deployment or "") if target.is_start else Target(replica.name, True)
             if self._state.attachment(other.attachment(alias)):
                 message = f"{alias} is an attachment of {other}; change or detach it there"

@@ -107,10 +107,9 @@ class Spreading:
 
     def _with_room(self) -> list[Start]:
         """The replicas that have it, or could be given it now. Standbys are chosen last, as none serves."""
-        state, target = self._state, self._wish.target
         return [
             each
-            for each in (state.replicas_of(target) if target.is_start else state.with_standbys(target.name))
+            for each in self._state.replicas_of(self._wish.target, standbys=True)
             if each.state in _LAUNCHED
             and each.name not in self._failed
             and not self._has_its_own(each)

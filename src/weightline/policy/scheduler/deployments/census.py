@@ -104,6 +104,10 @@ class Census:
         elif not is_kept(start) and (stopping := self._starts.stop(start)).state is State.STOPPING:
             self.stopping.append(stopping)
 
+    def add(self, activated: list[Start], group: list[Start]) -> None:
+        group += activated
+        self._conditions |= {start.name: self._examine(start) for start in activated}
+
     def condition(self, start: Start) -> Condition:
         return self._conditions.get(start.name, Condition.QUEUED)
 

@@ -267,11 +267,11 @@ class Rollout:
         if self._deployment.name in state.standbys_of:
             stands_in = self._lacking_stand_ins > 0
             count = min(census.missing, census.headroom(stands_in=stands_in))
-            census.current += self.standbys.activate(new, count, only_ready=self._paused)
+            census.add(self.standbys.activate(new, count, only_ready=self._paused), census.current)
             ailing, silent = census.ailing
             if census.missing <= 0 < (count := min(census.missing + ailing, census.headroom() + silent)):
                 count, _ = state.quotas.fit(owner_of(self._deployment.name, state.teams), new, count)
-                census.current += self.standbys.activate(new, count, only_ready=True)
+                census.add(self.standbys.activate(new, count, only_ready=True), census.current)
 
     def _overtake(self, spec: StartSpec | None, group: list[Start]) -> None:
         """Ready standbys change places with replicas that have yet to serve."""
@@ -282,7 +282,7 @@ class Rollout:
             for start, ready in zip(slow, self.standbys.activate(spec, len(slow), True), strict=False):
                 self._cache.write(ready := replace(ready, wanted_at=start.waits_from))
                 census.stop(start, group, self.standbys.take)
-                group.append(ready)
+                census.add([ready], group)
 
     def _start_new(self) -> Reason | None:
         census, deployment, new = self._census, self._deployment, self._plan.new
@@ -320,7 +320,7 @@ class Rollout:
         if self._plan.good is None or (count := goal - len(census.staying_old)) <= 0:
             return
         most = min(count, census.headroom(stands_in=True))
-        census.old += self.standbys.activate(self._plan.good, most, only_ready=self._stand_in is None)
+        census.add(self.standbys.activate(self._plan.good, most, self._stand_in is None), census.old)
         if (count := goal - len(census.staying_old)) <= 0:
             self._lacking_stand_ins = 0
             return
