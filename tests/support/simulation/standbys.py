@@ -29,8 +29,10 @@ from weightline.records.starts import Start, State
 class Judge:
     """It sees the catalog after each commit, with the true time."""
 
-    def __init__(self, counts: Counter[str]) -> None:
-        self._counts = counts
+    def __init__(self, counts: Counter[str], has_batches: bool = False) -> None:
+        """In a batch, a higher count and then a new release may be two requests of one commit."""
+        self._counts, self._has_batches = counts, has_batches
+        self._earlier: Deployment | None = None
         self._before: dict[str, Start] = {}
         self._drained_at: dict[str, float] = {}
 
@@ -38,6 +40,8 @@ class Judge:
         before, self._before = self._before, {s.name: s for s in state.with_standbys("chat")}
         if (deployment := state.deployments.get("chat")) is None:
             return
+        earlier, self._earlier = self._earlier or deployment, deployment
+        wanted = [deployment.target, deployment.last_good, *[earlier.target] * self._has_batches]
         for start in self._before.values():
             old = before.get(start.name, start)
             if old.is_serving and not start.is_serving:
@@ -48,7 +52,7 @@ class Judge:
             if old.stands_aside and not start.stands_aside and start.state is not State.STOPPING:
                 self._counts[f"activated {old.state}"] += 1
                 self._counts["activated groups"] += bool(start.group)
-                _check_activation(state, deployment, old, start)
+                _check_activation(state, wanted, old, start)
         kept = [s for s in self._before.values() if s.standby and s.state is not State.STOPPING]
         assert len(kept) <= deployment.standby, "too many standbys"
         releases = deployment.spec, deployment.last_good
@@ -56,8 +60,7 @@ class Judge:
         self._counts["standbys reloaded"] += sum(s.spec != before.get(s.name, s).spec for s in kept)
 
 
-def _check_activation(state: CatalogState, deployment: Deployment, old: Start, new: Start) -> None:
-    releases = (deployment.target, deployment.last_good)
+def _check_activation(state: CatalogState, releases: list, old: Start, new: Start) -> None:
     assert new.spec in releases and not state.versions[new.spec.version].retired, "an old release serves"
     assert all(state.machines[name].duty is Duty.ACTIVE for name in new.machines), "it passed a cordon"
     assert not (new.yields_to or old.yields_to), "it was activated while it gave way"
@@ -69,7 +72,7 @@ def _check_activation(state: CatalogState, deployment: Deployment, old: Start, n
 def _of_world(kind: type[World], seed: int) -> Counter[str]:
     class WithStandbys(kind):
         async def run(self) -> None:
-            judge, committed = Judge(self.counts), self.referee.committed
+            judge, committed = Judge(self.counts, has_batches=True), self.referee.committed
 
             def judged(changes: Sequence[Change]) -> None:
                 committed(changes)
