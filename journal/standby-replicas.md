@@ -70,6 +70,3 @@ with no standby involved, on what those worlds assume, and are left as they are:
 - The world of deadlines gives an agent 1 s after a pause, but an agent that wakes past its deadline waits up to 10 s for
   orders.
 - The world of attachments expects its deployment to find room, but starts that nobody stops can fill the fleet.
-
-## Measurements
-
