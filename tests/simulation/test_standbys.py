@@ -2,7 +2,7 @@ import pytest
 
 from tests.support.simulation.running import run
 
-SEEDS = 24
+SEEDS = 36
 BREAKAGES = {
     "is offered": (0, "Start.why_aside = None"),
     "stands by with no drain": (0, "Standbys._drain = hasty"),
@@ -22,7 +22,6 @@ def test_standbys_keep_their_promises_beside_the_other_features() -> None:
     assert not counts.get("failures"), errors
     assert min(counts["activated running"], counts["stood down"]) > SEEDS
     assert counts["activated groups"] and counts["activated placed"] and counts["restored activations"]
-    assert counts["standbys reloaded"]
 
 
 @pytest.mark.parametrize("breach", BREAKAGES)

@@ -167,7 +167,7 @@ class Census:
 
     @property
     def ailing(self) -> tuple[int, int]:
-        """How many current replicas have left the endpoints and may get a standby, and how many are silent."""
+        """How many current replicas may get a standby beside them, and how many of those are silent."""
         if not self._deployment.standby or self.plan.is_partial or self.plan.holds:
             return 0, 0
         running = (start.name for start in self.current if start.state is State.RUNNING)
