@@ -13,6 +13,8 @@
 
 A check counts for a launch, a mount, a hook or a container only if it began after that request. A pin may still share a read that was under way, as before, since its launch then reads again. When several starts wait, the oldest decides what is carried, so a later one never costs it a second read unless that is already running.
 
+A file may have several checks at once. At first it had one, and starts that shared a base but differed in their other versions ended each other's, which a model that tested it counted as more reads than in 0.8.0. One case is left: a start that reads through the cache and shares another's pin has the blocks that it missed read from the disk, and then its own check.
+
 The state machine does not guess what was carried, but is told. Otherwise a file system with no sound lease would have had its second read judged as late whenever it took longer than the first, and been read a third time.
 
 **Cost.** Rot between the read and the launch is no longer seen. That time is at most 10 s, or the length of the read, which is how old the first block of any check has always been.

@@ -6,7 +6,7 @@ A fetch that reads its chunks back from the disk begins such a check, and the pi
 journal/one-pass.md has the reasons.
 """
 
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from math import inf
 
@@ -25,6 +25,7 @@ class Check:
     """One file's. The shell keeps its lease under that number."""
 
     number: int
+    file: HeldFile
     copy: Copy
     began_at: float
     from_disk: bool | None = None
@@ -44,70 +45,67 @@ class Check:
 
 
 class Checks:
-    """The checks that are under way or may still be carried."""
+    """The checks that are under way or may still be carried. A file has several if starts came in turn."""
 
     def __init__(self, actions_due: ActionQueue) -> None:
         self._actions_due = actions_due
-        self._checks: dict[HeldFile, Check] = {}
+        self._checks: list[Check] = []
+
+    def __bool__(self) -> bool:
+        return bool(self._checks)
+
+    def begin(self, file: HeldFile, copy: Copy, now: float, fetch: int = -1) -> Check:
+        self._checks.append(Check(self._actions_due.new_job(), file, copy, now, fetch=fetch))
+        return self._checks[-1]
 
     def read_back(self, copy: Copy, always: bool, now: float) -> None:
         """For a copy that is being fetched, and that a start waits for."""
-        files = {entry.path: copy.files[entry.path] for entry in copy.targets}
-        new = {path: file for path, file in files.items() if file.mappable and file not in self._checks}
-        for file in new.values():
-            self._checks[file] = Check(self._actions_due.new_job(), copy, now, fetch=copy.job)
-        if new:
-            numbers = {path: self._checks[file].number for path, file in new.items()}
-            self._actions_due.add(ReadBack(copy.job, numbers, always))
+        if all(check.fetch != copy.job for check in self._checks):
+            files = {entry.path: copy.files[entry.path] for entry in copy.targets}
+            numbers = {
+                p: self.begin(file, copy, now, copy.job).number for p, file in files.items() if file.mappable
+            }
+            if numbers:
+                self._actions_due.add(ReadBack(copy.job, numbers, always))
 
     def fetched(self, event: Fetched, now: float) -> None:
-        for check in self._checks.values() if event.read_back else ():
+        for check in self._checks:
             if check.number in event.read_back:
                 check.end(now)
 
-    def for_hold(self, hold: Hold, files: Iterable[HeldFile], from_disk: bool, now: float) -> list[HeldFile]:
-        """Returns the files whose checks it can carry, and ends those of the others."""
-        known = {file: self._checks[file] for file in files if file in self._checks}
-        kept = [
-            file
-            for file, check in known.items()
-            if now <= check.good_until and check.from_disk in (from_disk, None) and check.counts_for(hold)
-        ]
-        self.drop(known.keys() - kept)
-        return kept
-
-    def of(self, file: HeldFile, copy: Copy, from_disk: bool, now: float) -> Check:
-        if file not in self._checks:
-            self._checks[file] = Check(self._actions_due.new_job(), copy, now)
-        self._checks[file].from_disk = from_disk
-        return self._checks[file]
+    def for_hold(
+        self, hold: Hold, files: Collection[HeldFile], from_disk: bool, now: float
+    ) -> dict[HeldFile, Check]:
+        """The latest that it can carry of each of these files."""
+        usable = (c for c in self._checks if now <= c.good_until and c.from_disk in (from_disk, None))
+        latest = {check.file: check for check in usable if check.counts_for(hold)}
+        return {file: latest[file] for file in files if file in latest}
 
     def settle(
-        self, checks: Mapping[HeldFile, Check], carried: Collection[HeldFile], began_at: float, now: float
+        self, checks: Collection[Check], carried: Collection[Check], began_at: float, now: float
     ) -> bool:
         """Takes the end of an inspection that began then. Returns whether all that it carried was in time."""
-        for file, check in checks.items():
-            if file not in carried:
+        for check in checks:
+            if check not in carried:
                 check.began_at = began_at
                 check.end(now)
             elif check.fetch >= 0:  # The read has gone on with what the fetch left.
                 check.end(check.ended_at + now - began_at)
             check.fetch = -1
-        if is_late := any(check.good_until < now for check in checks.values()):
-            self.drop(checks)  # All, or two sets of files could outlast each other for good.
+        if is_late := any(check.good_until < now for check in checks):
+            # All of them, or two sets of files could outlast each other for good.
+            self.drop({check.file for check in checks})
         return not is_late
 
-    def drop(self, files: Iterable[HeldFile]) -> None:
-        if numbers := sorted(self._checks.pop(file).number for file in files if file in self._checks):
-            self._actions_due.add(Unmap(tuple(numbers)))
+    def drop(self, files: Collection[HeldFile]) -> None:
+        self._keep(lambda check: check.file not in files)
 
-    def keep_only(self, is_wanted: Callable[[Copy], bool], in_use: Collection[HeldFile], now: float) -> None:
-        def is_of_use(file: HeldFile, check: Check) -> bool:
-            return now <= check.good_until or file in in_use or check.fetch == check.copy.job
-
-        self.drop(
-            [f for f, check in self._checks.items() if not (is_wanted(check.copy) and is_of_use(f, check))]
+    def keep_only(self, is_wanted: Callable[[Copy], bool], in_use: Collection[Check], now: float) -> None:
+        self._keep(
+            lambda c: is_wanted(c.copy) and (now <= c.good_until or c in in_use or c.fetch == c.copy.job)
         )
 
-    def __bool__(self) -> bool:
-        return bool(self._checks)
+    def _keep(self, stays: Callable[[Check], bool]) -> None:
+        if numbers := tuple(check.number for check in self._checks if not stays(check)):
+            self._checks = [*filter(stays, self._checks)]
+            self._actions_due.add(Unmap(numbers))

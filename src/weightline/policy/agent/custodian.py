@@ -165,7 +165,7 @@ class Custodian:
     def _distrust(self, copy: Copy, now: float) -> None:
         """The leader will ask for another read, for which no earlier one may count."""
         self._doubt(copy.version, now)
-        self._verifier.checks.drop(copy.files.values())
+        self._verifier.checks.drop({*copy.files.values()})
         for file in copy.files.values():
             file.on_disk_at = -inf
 

@@ -241,8 +241,8 @@ class Verifier:
         if running is None:
             return (), ()
         copies, order = running.copies, running.order
-        carried = {f: check for f, check in running.checks.items() if running.files[f][1] in event.carried}
-        is_in_time = self.checks.settle(running.checks, carried, running.began_at, now)
+        carried = {check for f, check in running.checks.items() if running.files[f][1] in event.carried}
+        is_in_time = self.checks.settle(running.checks.values(), carried, running.began_at, now)
         versions = tuple(copy.version for copy in copies)
         for file, (copy, path) in running.files.items():
             # A peer was served from the page cache, about which a right read of the disk says nothing.
@@ -284,7 +284,7 @@ class Verifier:
         if event.folder_faults or self._store.damage.versions:
             self.note_damage()
         suffices = is_in_time and self._suffices(running, self._awaited.get(versions))
-        return versions if suffices else (), carried.values()
+        return versions if suffices else (), carried
 
     def failed(self, event: InspectionFailed, now: float) -> None:
         if running := self._finish(event.job, now):
@@ -317,7 +317,7 @@ class Verifier:
             wanted, copies = unlaunched_versions(), self._store.usage.copies
             self.checks.keep_only(
                 lambda c: c.version in wanted and copies.get(c.version) is c and not c.fault,
-                {file for running in self._running.values() for file in running.checks},
+                {check for running in self._running.values() for check in running.checks.values()},
                 now,
             )
 
@@ -416,7 +416,7 @@ class Verifier:
                 copy.load_at = inf
         carried = self.checks.for_hold(hold, files, from_disk, now)
         versions = tuple(copy.version for copy in copies)
-        self._running[versions] = self._order(copies, files, now, from_disk, carried=set(carried))
+        self._running[versions] = self._order(copies, files, now, from_disk, carried=carried)
 
     def _suffices(self, done: _Inspection, loading: Loading | None) -> bool:
         """Whether an inspection that has just ended allows a pin or a launch."""
@@ -542,7 +542,7 @@ class Verifier:
         gently: bool = False,
         spared: Collection[str] = (),
         since: float = inf,
-        carried: Collection[HeldFile] | None = None,
+        carried: Mapping[HeldFile, Check] | None = None,
     ) -> _Inspection:
         """The copies in `spared` do not give up their memory for it. Only a start's check has `carried`."""
         places = {f: (c, f"{c.folder}/{f.holders[c]}") for c in copies for f in files if c in f.holders}
@@ -553,10 +553,12 @@ class Verifier:
         folders = {copy.folder: copy.manifest for copy in copies}
         job, age_s = self._actions_due.new_job(), now - since if since < inf else None
         checks = {
-            file: self.checks.of(file, copy, from_disk, now)
+            file: carried.get(file) or self.checks.begin(file, copy, now)
             for file, (copy, _) in places.items()
             if carried is not None and file.mappable and not file.mapping
         }
+        for check in checks.values():
+            check.from_disk = from_disk
         leases = {places[file][1]: check.number for file, check in checks.items()}
         order = Inspect(job, folders, entries, mappings, from_disk, gently, age_s, leases)
         read = [f for f in places if (from_disk or not f.resident) and f not in (carried or ())]

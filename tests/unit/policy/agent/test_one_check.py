@@ -254,3 +254,19 @@ def test_damage_that_a_custodians_read_finds_ends_the_check(scene):
     pinned.go_on()
     scene.settle(lambda: scene.agent.chores()[::-1])
     assert not pinned.is_given()
+
+
+@pytest.mark.parametrize("is_first_pinned", [False, True])
+@pytest.mark.parametrize("runtime", ["engine", "direct"])
+def test_starts_that_share_a_file_among_other_versions_each_read_it_once(scene, runtime, is_first_pinned):
+    scene.cache(OTHER)
+    first = scene.queue(MODEL, runtime=runtime)
+    scene.settle() if is_first_pinned else scene.agent.read_chores()[0]()
+    scene.wait(1)
+    scene.agent.squeeze()
+    second = scene.queue(MODEL, also=[OTHER], runtime=runtime)
+    scene.wait(1)  # Its check no longer waits for the disk beneath the small copy.
+    scene.settle()
+    scene.place(first), scene.place(second)
+    scene.settle()
+    assert {first, second} <= {*scene.agent.launches} and reads(scene) == 2
