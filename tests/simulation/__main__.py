@@ -16,6 +16,7 @@ from tests.support.simulation.attachments import simulate_attachments
 from tests.support.simulation.contests import simulate_contest
 from tests.support.simulation.deadlines import simulate_deadlines
 from tests.support.simulation.disasters import simulate_disasters
+from tests.support.simulation.giving_way import simulate_giving_way
 from tests.support.simulation.groups import simulate_groups
 from tests.support.simulation.in_memory import simulate_in_memory
 from tests.support.simulation.long_halts import simulate_long_halt
@@ -79,6 +80,7 @@ def main() -> None:
         ("--priorities", simulate_priorities, "simulate faults while starts preempt each other"),
         ("--attachments", simulate_attachments, "simulate faults while attachments come, change and go"),
         ("--standbys", simulate_standbys, "simulate standbys beside rolls, groups, restores and the rest"),
+        ("--giving-way", simulate_giving_way, "simulate starts of all shapes on a fleet full of standbys"),
         ("--storms", simulate_storms, "simulate power cuts, long partitions and crashes with no catalog"),
         ("--queues", simulate_queue, "simulate groups that wait their turns on a full fleet"),
         ("--quotas", simulate_quotas, "simulate teams that ask for more than their quotas"),

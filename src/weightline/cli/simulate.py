@@ -67,7 +67,10 @@ def simulate(
     plot: Path | None = None,
     disk: str | None = None,
     warming_writes: Annotated[float | None, Parameter(validator=validators.Number(gte=0))] = None,
-    without: list[Literal["seconds", "value", "spares", "ahead", "standing", "reread"]] | None = None,
+    startup: Annotated[float | None, Parameter(validator=validators.Number(gte=0))] = None,
+    standby: Annotated[int | None, Parameter(validator=validators.Number(gte=0))] = None,
+    without: list[Literal["seconds", "value", "spares", "ahead", "standing", "reread", "demand"]]
+    | None = None,
     seed: int = 0,
     json: JsonOption = False,
 ) -> int:
@@ -89,6 +92,10 @@ def simulate(
         Try another size of disk, such as 2TB.
     warming_writes
         Try another budget for warming, in drive writes a day.
+    startup
+        Try an engine that takes so many seconds to start.
+    standby
+        Let each version keep up to so many standbys.
     without
         Turn off one lever of the policy, to see its effect. Repeats.
     seed
@@ -112,8 +119,12 @@ def simulate(
     if plot:
         require_lab_extra("matplotlib", "--plot")
     loaded = load(workload)
-    if disk is not None:
-        loaded = replace(loaded, fleet=replace(loaded.fleet, disk_bytes=parse_disk(disk)))
+    tried = {
+        "disk_bytes": None if disk is None else parse_disk(disk),
+        "startup_s": startup,
+        "standby": standby,
+    }
+    loaded = replace(loaded, fleet=replace(loaded.fleet, **{k: v for k, v in tried.items() if v is not None}))
     runs = [settings_of(name) for name in (("weightline", "kubernetes") if compare else (policy,))]
     runs = [replace(each, without=each.without.union(map(Feature, without or ()))) for each in runs]
     if warming_writes is not None:
@@ -131,6 +142,8 @@ def simulate(
             extras = {
                 "drive_writes_per_day": result.drive_writes_per_day,
                 "unused_copies": result.unused_copies,
+                "launches": result.launches,
+                "standby_gpus": result.standby_gpus,
             }
             print_json(asdict(result.summary) | extras)
     else:

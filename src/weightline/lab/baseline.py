@@ -28,6 +28,8 @@ class Baseline(PlannerSettings):
     """
 
     without: frozenset[Feature] = frozenset(Feature)
+    spare_replicas: dict[str, int] | None = None
+    """By model, fixed counts in place of the fleet's `standby`. They give way as standbys do."""
 
 
 class Serverless(Baseline):

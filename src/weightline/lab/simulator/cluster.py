@@ -17,12 +17,13 @@ from weightline.lab.simulator.custody import Dispatcher
 from weightline.lab.simulator.deltas import SiteDeltas, modelled_delta
 from weightline.lab.simulator.machine import SimulatedMachine, World
 from weightline.lab.simulator.network import Network, Uplink
+from weightline.lab.simulator.standbys import SimulatedStandbys, StandbyScheduler
 from weightline.lab.simulator.updating import SimulatedDeployment
 from weightline.lab.workloads.model import AttachEvent, Awaited, Fleet, Model, StartEvent, UpdateEvent
 from weightline.lab.workloads.summary import Sample
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.planner import Planner, PlannerSettings
-from weightline.policy.scheduler import Scheduler, SchedulerSettings
+from weightline.policy.scheduler import SchedulerSettings
 from weightline.policy.scheduler.scheduler import SWEEP_S
 from weightline.records import commands
 from weightline.records.anywhere import Offer
@@ -35,7 +36,7 @@ from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.names import version_of
 from weightline.records.parts import part_manifests
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Holding, Meeting, Phase, Presence, Report
+from weightline.records.reports import ALIVE, Holding, Meeting, Phase, Presence, Report
 from weightline.records.sites import Site
 from weightline.records.starts import PREEMPTED, EndedStart, Start, StartSpec, State
 from weightline.records.versions import Terms
@@ -115,7 +116,9 @@ class SimulatedCluster:
     ) -> None:
         self._fleet = fleet
         self._clock = clock
-        self._scheduler = Scheduler(SchedulerSettings(planner=settings, chooser=chooser_for(settings)), rng)
+        self._scheduler = StandbyScheduler(
+            SchedulerSettings(planner=settings, chooser=chooser_for(settings)), rng
+        )
         self.state, self.planner = self._scheduler.state, self._scheduler.planner
         self.network = Network(fleet, clock, self._has_source, uplink)
         self.manifests: dict[str, Manifest] = {}
@@ -149,6 +152,7 @@ class SimulatedCluster:
             verifies,
             reports_memory,
             self._deltas,
+            lambda name: any(start.standby for start in self.state.starts_on[name].values()),
         )
         self.machines = [SimulatedMachine(index, world) for index in range(fleet.machines)]
         self._by_name = {machine.name: machine for machine in self.machines}
@@ -184,6 +188,11 @@ class SimulatedCluster:
             self._scheduler.set_presence(machine.name, Presence.HEARD, clock.now)
             machine.report()
         self._scheduler.lead(1, clock.now, _WantsOnly(self.planner, clock))
+        self.launches = 0
+        fixed = settings.spare_replicas if isinstance(settings, Baseline) else None
+        self.standbys = SimulatedStandbys(
+            self._scheduler, clock, fleet.standby, fixed, self._standby_launched, self._stop
+        )
 
     def publish(self, name: str, model: Model) -> None:
         manifest, terms = _manifest(name, model), Terms(model.machines, model.parts, model.only_in)
@@ -221,12 +230,24 @@ class SimulatedCluster:
         spec = StartSpec(event.version, priority=event.priority, preemptible=event.preemptible)
         if event.label in self.updated:
             return self._deploy(event, spec, len(estimates_s), at_s)
-        starts = self._submit(commands.CreateStarts("", spec, len(estimates_s))).starts
+        activated = self.standbys.activate(spec, len(estimates_s))
+        for start in activated:
+            replica, self._undecided = self._replicas[start.name], True
+            replica.event, replica.at_s, replica.until_s, replica.fetch_wait_s = event, at_s, until_s, 0.0
+            replica.start = replace(replica.start, standby=False)
+            if start.state is State.RUNNING or replica.phase is Phase.READY:
+                self._clock.after(LAUNCH_S, self._serve, replica)
+        lack = len(estimates_s) - len(activated)
+        starts = self._submit(commands.CreateStarts("", spec, lack)).starts if lack else ()
         queued = [start for start in starts if start.state is State.QUEUED]
-        for start, estimate_s in zip(queued, estimates_s, strict=False):
+        for start, estimate_s in zip(queued, estimates_s[len(activated) :], strict=False):
             self._replicas[start.name] = SimulatedReplica(event, start, at_s, until_s, estimate_s=estimate_s)
-        self.unready += len(queued)
-        return len(queued)
+        self.unready += len(activated) + len(queued)
+        return len(activated) + len(queued)
+
+    def _standby_launched(self, start: Start) -> None:
+        event = StartEvent(start.created_at, start.spec.version, 1, 0.0)
+        self._replicas[start.name], self._undecided = SimulatedReplica(event, start, start.created_at), True
 
     def _deploy(self, event: StartEvent, spec: StartSpec, replicas: int, at_s: float) -> int:
         room = sum(tier.replicas for tier in self._scheduler.anywhere.offer("", spec).tiers)
@@ -326,6 +347,7 @@ class SimulatedCluster:
             for name in list(self._unreported):
                 self._hear(self._reports[name])
             self._unreported.clear()
+            self.standbys.tend()
             self._undecided = False
             step = self._scheduler.step(now)
             self._revision += 1
@@ -394,9 +416,14 @@ class SimulatedCluster:
         elif start.state is State.PLACED and replica.phase is Phase.PINNED:
             self._check_gpus(start)
             replica.phase = Phase.STARTING
+            self.launches += not start.rank
             began_at = replica.has_gpus_at if self._prestarts else self._clock.now
             up_at = max(self._clock.now, began_at + self._fleet.startup_s)
             self._clock.at(max(up_at, replica.loaded_at) + LAUNCH_S, self._ready, replica)
+        elif start.state is State.STOPPING and self._fleet.exit_s and replica.phase in ALIVE:
+            if replica.phase is not Phase.STOPPING:
+                replica.phase = Phase.STOPPING
+                self._clock.after(self._fleet.exit_s, self._release, replica, Phase.EXITED)
         elif start.state is State.STOPPING:
             self._release(replica, Phase.EXITED)
         elif (start.reload or before.reload) and replica.phase is Phase.READY:
@@ -441,7 +468,10 @@ class SimulatedCluster:
                 self._serve(replica)
 
     def _serve(self, replica: SimulatedReplica) -> None:
-        event, start, replica.ready = replica.event, replica.start, True
+        event, start = replica.event, replica.start
+        if start.standby or replica.ready or start.name not in self._replicas:
+            return
+        replica.ready = True
         if start.deployment:
             return
         self.unready -= 1
@@ -452,7 +482,7 @@ class SimulatedCluster:
                 replica.at_s,
                 wait_s,
                 replica.fetch_wait_s,
-                start.fetched,
+                start.fetched and replica.at_s <= start.created_at,
                 moved=moved,
                 estimate_s=replica.estimate_s,
                 label=event.label,
@@ -461,10 +491,17 @@ class SimulatedCluster:
         if event.expect:
             self.served.add(id(event))
         replica.until_s = min(replica.until_s, self._clock.now + event.hold_s)
-        self._clock.at(replica.until_s, self._stop, start.name)
+        self._clock.at(replica.until_s, self._end_hold, replica)
 
     def holds_beyond(self, time: float) -> bool:
         return any(replica.ready and replica.until_s > time for replica in self._replicas.values())
+
+    def _end_hold(self, replica: SimulatedReplica) -> None:
+        start = self.state.starts.get(replica.start.name)
+        if start and (standby := self.standbys.take(start)):
+            replica.start, replica.ready, self._undecided = standby, False, True
+        else:
+            self._stop(replica.start.name)
 
     def _stop(self, name: str) -> None:
         if name in self._replicas:
@@ -496,7 +533,10 @@ class SimulatedCluster:
         if replica.start.member or replica.start.deployment:
             return
         event, fetched = replica.event, replica.start.fetched
-        if not replica.ready:
+        if replica.start.standby:
+            self.standbys.look_at(replica.start.spec.version)
+            self._undecided = True
+        elif not replica.ready:
             self.unready -= 1
             self.samples.append(Sample(event.version, replica.at_s, None, fetched=fetched, label=event.label))
         elif self._clock.now < replica.until_s and not _gives_way(replica.start):

@@ -66,6 +66,7 @@ class World:
     """Whether copies are hashed, and last copies are guarded. The rivals do neither."""
     reports_memory: bool
     deltas: SiteDeltas
+    has_standbys: Callable[[str], bool]
 
 
 def _done_bytes(flow: Flow, total: int) -> int:
@@ -193,6 +194,8 @@ class SimulatedMachine:
         manifests = self._world.manifests
         awaited = {version: manifests[version] for version in self.awaited}
         needs = Needs(awaited, self.pinned, {v: manifests[v] for v in self.wants.fetch}, self.wants, {})
+        if awaited and self._world.has_standbys(self.name):
+            needs = needs._replace(displacing=awaited)
         if self._bases:
             needs = needs._replace(
                 bases=[self._bases[f.copy] for f in self._flows.values() if f.copy in self._bases]

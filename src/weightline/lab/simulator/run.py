@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from random import Random
+from statistics import fmean
 
 import msgspec
 
@@ -57,11 +58,17 @@ class Result:
     fetched_by_time: list[tuple[float, float]]
     proof_bytes: int
     """Read at the origin, so that last copies could go. They are not among the fetched bytes."""
+    launches: int
+    standby_gpus: float
+    """The mean number of GPUs that standbys held."""
 
     def rows(self) -> dict[str, str]:
         """The results as labelled text."""
         writes, unused = f"{self.drive_writes_per_day:.3g}", f"{self.unused_copies:,}"
-        return self.summary.rows() | {"drive writes a day": writes, "unused new copies": unused}
+        rows = self.summary.rows() | {"drive writes a day": writes, "unused new copies": unused}
+        launches = f"{self.launches / max(1, self.summary.starts - self.summary.refused):.2f}"
+        of_standbys = {"launches a start": launches, "standbys' GPUs": f"{self.standby_gpus:,.0f}"}
+        return rows | of_standbys if self.standby_gpus else rows
 
 
 def simulate(workload: Workload, settings: PlannerSettings, seed: int = 0) -> Result:
@@ -104,6 +111,7 @@ class _Player:
         self._pending = 0
         self._copies_before: list[list[tuple[str, ...]]] = []
         self._fetched_by_time: list[tuple[float, float]] = []
+        self._standby_gpus: list[int] = []
         self._preload(Random(seed))
 
     def _preload(self, rng: Random) -> None:
@@ -277,6 +285,7 @@ class _Player:
             cluster.network.settle_all()
             cluster.network.fetched_bytes = cluster.network.proof_bytes = 0.0
             cluster.used_copies.clear()
+            cluster.launches = 0
         self._origin.take_crossings()
         self._copies_before = [[machine.versions() for machine in c.machines] for c in self._clusters]
 
@@ -284,6 +293,7 @@ class _Player:
         for cluster in self._clusters:
             cluster.network.settle_all()
         self._fetched_by_time.append((self._clock.now, sum(c.network.fetched_bytes for c in self._clusters)))
+        self._standby_gpus.append(sum(cluster.standbys.gpus for cluster in self._clusters))
 
     def _result(self) -> Result:
         workload, clusters = self._workload, self._clusters
@@ -318,6 +328,8 @@ class _Player:
             unused,
             self._fetched_by_time,
             round(sum(cluster.network.proof_bytes for cluster in clusters)),
+            sum(cluster.launches for cluster in clusters),
+            fmean(self._standby_gpus),
         )
 
 

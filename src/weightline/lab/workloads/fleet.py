@@ -73,6 +73,10 @@ class Fleet(Data):
     """Simulator only: how long a server takes before it reads its files."""
     prestart: bool = False
     """Simulator only: that time runs beside the fetch. The rival policies cannot do that."""
+    exit_s: Annotated[float, Meta(ge=0)] = 0.0
+    """Simulator only: how long a server that is stopped or killed takes to leave its GPUs."""
+    standby: Index = 0
+    """Simulator only: each version is played as a deployment with this limit on its standbys."""
     origin_evidence: OriginEvidence = "hash"
     """Simulator only: what the origin needs beside a look, before a last copy goes."""
     far_origin: bool = False

@@ -39,6 +39,7 @@ from weightline.policy.agent.loads import Loads, reloading, reported, to_blame
 from weightline.policy.agent.pins import UNLAUNCHED, Hold, LoadHold
 from weightline.policy.agent.pods import Pods
 from weightline.policy.agent.prestarts import Prestarts
+from weightline.records.guidance import Wants
 from weightline.records.machines import copy_folder
 from weightline.records.orders import Orders
 from weightline.records.pods import COPY_DAMAGED
@@ -66,7 +67,7 @@ class Holdings:
         self.loads = Loads(self.holds, actions_due, self.give_up)
         self.prestarts = Prestarts(self.holds, actions_due)
         self.orders_age_s = 0.0
-        self.has_standbys = False
+        self.standbys: Collection[str] = ()
         self._orders: Orders | None = None
         self._actions_due = actions_due
         self._ordered: dict[str, Start] = {}
@@ -99,6 +100,13 @@ class Holdings:
         """The versions whose copies must stay as they are."""
         return self.versions(PINNING) | self.pods.mounted
 
+    def displacing(self, waiting: Iterable[Hold], wants: Wants) -> set[str]:
+        """What these wait for, unless for a standby, and what may be warmed in place of a standby's copy."""
+        others = (hold for hold in waiting if hold.address[0] not in self.standbys)
+        theirs = {version for name in self.standbys for version in self._ordered[name].spec.versions}
+        warmed = () if theirs.isdisjoint(wants.evict[: wants.evict_for_warming]) else wants.fetch
+        return {*warmed}.difference(wants.guessed).union(*(hold.pin.versions for hold in others))
+
     def recorded(self) -> dict[str, None]:
         """The versions of earlier agents' pins, until the first orders say which of those still hold."""
         return {version: None for pin in self._pins_before for version in pin.spec.versions}
@@ -129,7 +137,7 @@ class Holdings:
 
     def obey(self, orders: Orders) -> None:
         self._ordered = {start.name: start for start in orders.starts}
-        self.has_standbys = any(start.is_dispensable for start in orders.starts)
+        self.standbys = {start.name for start in orders.starts if start.standby and start.is_dispensable}
         self._lost = set(orders.machine.lost) - orders.machine.reprieves.keys()
         restored, self._generation = self._generation not in (0, orders.generation), orders.generation
         self.orders_age_s, self._orders = 0.0, orders
@@ -408,9 +416,14 @@ class Holdings:
             )
 
     def _watch(self, hold: Hold, damaged: str | None, now: float) -> None:
+        ordered = self._ordered.get(hold.start.name)
+        if ordered and ordered.standby and ordered.state is State.STOPPING and not hold.is_killed:
+            if hold.phase is not Phase.STOPPING:
+                self._stop(hold, None)
+            hold.is_killed = True
+            self._actions_due.add(KillServer(hold.start.name))
         if hold.phase is Phase.STOPPING:
             return
-        ordered = self._ordered.get(hold.start.name)
         if ordered and ordered.state is State.RUNNING and hold.phase is Phase.STARTING and not hold.restart:
             # It was ready for an earlier agent process, so its deadline has been met.
             hold.phase, hold.reason = Phase.READY, None
@@ -418,8 +431,6 @@ class Holdings:
         drained = ordered and ordered.state is State.STOPPING and ordered.stop_at is None
         if drained or hold.start.name in self._lost:
             self._stop(hold, None)
-            if ordered and ordered.standby:
-                self._actions_due.add(KillServer(hold.start.name))
         elif damaged:
             self._distrust(hold, damaged, ordered)
         elif hold.phase is Phase.STARTING and min(now, hold.held_since) >= hold.deadline:

@@ -445,8 +445,8 @@ class AgentState:
             guided = now >= self._guided_from
             plans = self._guidance.plans
             needs = Needs(awaited, pinned, ahead, wants, plans, guided, saved, waiting, has_line)
-            if awaited and self.holdings.has_standbys:
-                needs = needs._replace(has_standbys=True)
+            if self.holdings.standbys:
+                needs = needs._replace(displacing=self.holdings.displacing(queued, wants))
             if self._bases or self._guidance.rebuilds:
                 rebuilds = {copy: each for copy, each in self._guidance.rebuilds.items() if copy in ahead}
                 needs = needs._replace(rebuilds=rebuilds, bases=self._bases)

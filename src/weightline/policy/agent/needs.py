@@ -33,8 +33,8 @@ class Needs(NamedTuple):
     """As in `Orders`."""
     sources: Collection[str] = ()
     """The bases and deltas of the releases in memory. They yield just before those that are `spared`."""
-    has_standbys: bool = False
-    """The scheduler would stop them for a start that lacks room."""
+    displacing: Collection[str] = ()
+    """The versions for which the scheduler would stop the standbys here."""
 
     @property
     def spared(self) -> dict[str, None]:

@@ -60,6 +60,7 @@ class Hold:
     """Since when its server has stood still for the read of the disk."""
     was_paused: bool = False
     """It lost its lock where routers would still have reached it."""
+    is_killed: bool = False
     unchecked: bool = False
     endpoint: str | None = None
     ports: dict[str, int] = field(default_factory=dict)

@@ -495,6 +495,9 @@ class Store:
             if copy.stage is Stage.WITHDRAWN or (copy.outdated and copy.version in needs.awaited):
                 self._stages.abandon(copy)
                 self._repairs[copy.version] = manifest
+        elif copy.stage is Stage.WITHDRAWN and copy.version in needs.displacing:
+            self._await_standbys(manifest)
+            return False
         elif copy.stage is Stage.WITHDRAWN:
             message = (
                 f"the copy of {copy.version} is damaged ({copy.fault}); it is repaired once its servers stop"
@@ -502,6 +505,10 @@ class Store:
             self._fail(manifest, Reason(Code.DISK_ERROR, message, AWAITS_REPAIR), now)
             return False
         return True
+
+    def _await_standbys(self, manifest: Manifest) -> None:
+        work = CopyWork(manifest.version, Phase.WAITING, 0, manifest.bytes, reason=BEHIND_STANDBYS)
+        self._held_up[manifest.version] = work
 
     def _reserve(self, pin: Pin, attempts: list[_Attempt], needs: Needs, now: float) -> None:
         rebuild = needs.rebuilds.get(first := pin.versions[0])
@@ -538,11 +545,8 @@ class Store:
         may_be_stale = needs.wants.protect and group.keys().isdisjoint(needs.wants.fetch)
         if urgent and may_be_stale and now < attempts[0].awaited_since + GUIDANCE_WAIT_S:
             return
-        if needs.has_standbys and first in needs.awaited:
-            for version, attempt in group.items():
-                self._held_up[version] = CopyWork(
-                    version, Phase.WAITING, 0, attempt.manifest.bytes, reason=BEHIND_STANDBYS
-                )
+        if first in needs.displacing:
+            self._await_standbys(attempts[0].manifest)
             return
         is_owed = any(each.version == first for each in self.in_memory.lost)
         if is_owed and not urgent and first not in self.last_copies.lost():

@@ -28,6 +28,7 @@ from weightline.policy.planner.placement.placer import Moves, Placer
 from weightline.policy.planner.placement.placing import Placing
 from weightline.policy.planner.placement.queue import Queue
 from weightline.policy.planner.placement.reserving import Reserving
+from weightline.policy.planner.placement.sharing import Sharing
 from weightline.policy.planner.placement.soonest import ChooserFactory, SoonestReady
 from weightline.policy.planner.placement.spare_room import SpareRoom, Wish
 from weightline.policy.planner.placement.standing_by import StandingBy
@@ -95,10 +96,15 @@ class Planner:
         self.place_replica = placing.place_replica
         self.place_alike = placing.place_alike
 
-        standing_by = StandingBy(warmer, needs, placing, self.queue)
+        sharing = self._sharing = Sharing(
+            fleet, needs, None if Feature.DEMAND in settings.without else histories
+        )
+        standing_by = StandingBy(state, warmer, needs, placing, self.queue, sharing)
         self.place_standby = standing_by.place
         self.has_standby_on = standing_by.has_one_on
+        self.looseness = standing_by.looseness
         self.could_activate = standing_by.could_activate
+        self.standby_share = sharing.share
 
         moving = self._moving = Moving(fleet, needs, self._placer)
         self.place_again = moving.place_again
@@ -262,6 +268,8 @@ class Planner:
         for start in old, new:
             if start and start.machine:
                 self._index.review_standbys(self._fleet.host(start.machine))
+        if new and new.yields_to:
+            self._sharing.gave_way(new.spec.version, now)
         if old and new and not (new.standby or new.rank):
             self.requested(new.spec.whole, 1, now)
         return bool(old and new and old.is_dispensable != new.is_dispensable)

@@ -20,6 +20,8 @@ class Feature(StrEnum):
     """Fetch in the background."""
     REREAD = "reread"
     """Load copies from disk into memory in the background."""
+    DEMAND = "demand"
+    """Share idle GPUs among standbys by demand. Equal shares wait longer (journal/standby-shares.md)."""
 
 
 class PlannerSettings(Data):

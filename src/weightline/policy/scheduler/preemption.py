@@ -7,7 +7,7 @@
 4. When their processes have gone, the awaited GPUs become the winner's `gpus`, and it can be placed.
 
 A standby gives way to every other start, and skips 2 and 3: it stops in the commit that books the winner.
-It also stops once its agent says that a start lacks the disk room which standbys' copies take.
+It also stops once its agent says that a fetch lacks the disk room which standbys' copies take.
 
 Each step is read from the records, so a new leader carries on. Only the drains' timers begin again.
 """

@@ -3,8 +3,8 @@
 import pytest
 
 from tests.support.agent.fake_agent import manifest_of
-from tests.support.agent.scene import MB, Scene
-from weightline.policy.agent.events import CapChanged, Failed, Welcomed
+from tests.support.agent.scene import MB, Scene, order
+from weightline.policy.agent.events import CapChanged, Failed, ServerTrouble, Welcomed
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.store import GUIDANCE_WAIT_S
 from weightline.policy.footprint import Room, footprint
@@ -279,3 +279,43 @@ def test_a_start_does_not_wait_for_the_room_of_a_standby_that_will_not_die():
     stuck = Reason(Code.STALLED, "it survives SIGKILL", UNKILLABLE)
     scene.change(scene.run(model("v", 600)), standby=True, reason=stuck)
     assert scene.holding(scene.queue(model("w", 600))).reason.code is Code.NO_DISK_SPACE
+
+
+def test_no_standby_is_killed_for_the_attachment_of_a_standby():
+    scene = Scene()
+    scene.change(standby := scene.run(model("v", 600)), standby=True)
+    order(scene, standby, "adapter", model("w", 600))
+    scene.settle()
+    assert [load.reason and load.reason.code for load in scene.holding(standby).loads] == [Code.NO_DISK_SPACE]
+
+
+def test_a_start_waits_for_a_standby_that_keeps_its_copy_from_being_repaired():
+    scene = Scene()
+    scene.change(standby := scene.run(model("v", 100)), standby=True)
+    scene.agent.disk.write("copies/v@1/w/stray", b"x")
+    server = scene.agent.servers[standby]
+    server.files = scene.agent._files_of(server.start)
+    start = scene.queue(model("v", 100))
+    scene.settle()
+    assert [work.reason for work in scene.report.work] == [BEHIND_STANDBYS]
+    scene.stop(standby)
+    assert scene.phase(start) is Phase.PINNED
+
+
+def test_a_standby_that_was_ending_by_itself_loses_its_grace_too():
+    scene = Scene()
+    scene.agent.ignores_sigterm = True
+    scene.change(standby := scene.run(model("v", 100)), standby=True)
+    scene.agent.tell(ServerTrouble(standby, Reason(Code.NOT_READY, "it hangs"), fatal=True))
+    scene.settle()
+    assert scene.phase(standby) is Phase.STOPPING
+    scene.stop(standby)
+
+
+@pytest.mark.parametrize("victims", [(), ("v:1",)])
+def test_warming_asks_for_a_standbys_room_only_if_it_was_offered_that(victims):
+    scene = Scene()
+    scene.change(scene.run(model("v", 600)), standby=True)
+    scene.want(model("w", 600), evict=victims, evict_for_warming=len(victims))
+    scene.settle()
+    assert [work.reason == BEHIND_STANDBYS for work in scene.report.work] == [bool(victims)]

@@ -204,3 +204,17 @@ def test_an_activated_standby_holds_its_gpus_and_counts_for_its_team():
         fleet.scheduler._cache.write(replace(standby, standby=is_standby))
         fleet.commit()
         assert (quotas.used("red"), fleet.scheduler.planner.free_gpus) == (used, 2 - used)
+
+
+def test_a_copy_that_is_to_be_kept_takes_a_standbys_disk_room():
+    fleet = fleet_of(1, 2, disk_bytes=1_500_000)
+    standbys = stand_by(fleet)
+    fleet.submit(commands.WarmVersion("b:1", 1, keep=True))
+    fleet.run(1)
+    wants = fleet.guidance["m0"].wants
+    assert (wants.fetch, wants.evict[: wants.evict_for_warming]) == (("b:1",), ("a:1",))
+    waiting = CopyWork("b:1", Phase.WAITING, 0, 1, reason=BEHIND_STANDBYS)
+    fleet.scheduler.hear(replace(fleet.scheduler._cache.reports["m0"], work=(waiting,)), fleet.now)
+    fleet.commit()
+    assert states(fleet, standbys) == [State.STOPPING] and fleet.fetches() == {("m0", "b:1")}
+    assert admit(fleet)[0] == []

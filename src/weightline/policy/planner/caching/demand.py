@@ -34,6 +34,9 @@ class History:
             self.day *= math.exp(-hours / 24)
         return _MINUTE_WEIGHT * self.minute + self.hour + self.day / 24
 
+    def steady_rate(self, now: float) -> float:
+        return self.rate(now) - _MINUTE_WEIGHT * self.minute
+
 
 class Histories:
     """The history of each version that can still be started."""

@@ -88,12 +88,13 @@ class Values:
     ) -> list[VersionState]:
         """Its idle copies. The least started for each copy that their version has come first.
 
-        Those in custody come last, since each would cost a check.
+        Those in custody come later, since each would cost a check. Last come standbys', if it is `forced`.
         """
-        kept = {*host.live, *host.protected, *(() if forced else self.asked)}
+        kept = {*host.protected, *(host.pinned_without(()) if forced else (*host.live, *self.asked))}
         idle = [other for other in host.held if other not in kept and not spared.get(other, 0) & host.bit]
         custody = self._index.custody_on(host)
-        return sorted(idle, key=lambda v: (v in self.asked, v.name in custody, self.starts_a_copy(v, now)))
+        idle.sort(key=lambda v: (v in self.asked, v.name in custody, self.starts_a_copy(v, now)))
+        return sorted(idle, key=host.live.__contains__) if host.standbys else idle
 
     def starts_a_copy(self, version: VersionState, now: float) -> float:
         history = self.histories.get(version)

@@ -18,7 +18,7 @@ from weightline.policy.state import CatalogState
 from weightline.records.names import copy_name, part_of, version_of
 from weightline.records.reasons import Code
 from weightline.records.reports import CopyWork, Phase, Report
-from weightline.records.starts import Start, State
+from weightline.records.starts import BEHIND_STANDBYS, Start, State
 from weightline.records.versions import Version
 
 COMPARED_MACHINES = 4
@@ -47,6 +47,8 @@ class CopyIndex:
         """Reading a copy that a start waits for. Any other read gives way to a start."""
         self.effort = EFFORT_PER_CALL
         """How many more machines may be compared before the planner's next call."""
+        self.clearing: Mask = 0
+        """The machines on which a fetch waits for the room of standbys' copies."""
         self.spares_standbys = True
         """Off during an estimate, or a start could go to another site for a standby's sake."""
         self.caches: defaultdict[tuple[str | None, str], Mask] = defaultdict(int)
@@ -330,6 +332,9 @@ class CopyIndex:
             self.version(name).verified ^= host.bit
         if report.resident != last.resident or _reads(report) != _reads(last):
             self.set_load(host, None if host.load and host.load.name in report.resident else host.load)
+        if host.standbys or self.clearing:
+            is_clearing = any(work.reason == BEHIND_STANDBYS for work in report.work)
+            self.clearing = assign(self.clearing, host.bit, is_clearing)
         if report.work or host.fetches or host.called_off:
             self._hear_of_fetches(host, {work.version: work for work in report.work}, now)
 
@@ -363,7 +368,7 @@ class CopyIndex:
             elif work.reason and (work.reason.code, work.reason.cause) == (Code.STALLED, "last_copy"):
                 # What it replaces is being read elsewhere.
                 fetch.advanced_at = now
-            elif work.reason and not fetch.is_awaited:
+            elif work.reason and work.reason != BEHIND_STANDBYS and not fetch.is_awaited:
                 # The agent has declined it, which counts as having stalled.
                 fetch.advanced_at, self.dirty_versions[version] = -math.inf, None
 

@@ -18,20 +18,31 @@ from weightline.policy.planner.placement.needs import Needs
 from weightline.policy.planner.placement.placer import Assignment
 from weightline.policy.planner.placement.placing import Placing
 from weightline.policy.planner.placement.queue import Queue
+from weightline.policy.planner.placement.sharing import Sharing
+from weightline.policy.state import CatalogState
 from weightline.records.levels import STANDBYS_LEVEL
 from weightline.records.reasons import Code, Reason
-from weightline.records.starts import PIN_RUNTIMES, Start, StartSpec
+from weightline.records.starts import PIN_RUNTIMES, Start, StartSpec, State
 
 MOST_A_MACHINE = 64
 """Nothing else bounds the standbys that need no GPU."""
-NO_IDLE_GPUS = Reason(Code.NO_CAPACITY, "no machine that suits it has enough idle GPUs")
+NO_IDLE_GPUS = Reason(Code.NO_CAPACITY, "no machine that suits it has idle GPUs and disk room to spare")
 AWAITS_COPY = Reason(Code.NOT_READY, "its copy is being fetched in the background")
 
 
 class StandingBy:
-    def __init__(self, warmer: Warmer, needs: Needs, placing: Placing, queue: Queue) -> None:
+    def __init__(
+        self,
+        state: CatalogState,
+        warmer: Warmer,
+        needs: Needs,
+        placing: Placing,
+        queue: Queue,
+        sharing: Sharing,
+    ) -> None:
         self._warmer, self._index, self._fleet = warmer, warmer.index, warmer.index.fleet
-        self._needs, self._placing, self._queue = needs, placing, queue
+        self._state, self._needs, self._placing, self._queue = state, needs, placing, queue
+        self._sharing = sharing
 
     def place(
         self, spec: StartSpec, now: float, avoid: Collection[str], deployment: str | None
@@ -40,15 +51,22 @@ class StandingBy:
         fleet = self._fleet
         if isinstance(need := self._needs.of(spec), Reason):
             return need
+        if self._sharing.pauses(spec.version, now):
+            return NO_IDLE_GPUS
         ranks = self._needs.of_ranks(need)
-        closed = fleet.short_of_idle_gpus(need.gpus) | fleet.awaited | fleet.slow_disks
+        closed = fleet.short_of_idle_gpus(need.gpus) | fleet.awaited | self._index.clearing | fleet.slow_disks
         closed |= fleet.mask(
             machine for entry in self._queue.reserving.values() for machine in entry.machines
         )
         closed |= without(fleet.registered, fleet.having("level", STANDBYS_LEVEL))
         closed |= sum(fleet.having("default", pin) for pin in PIN_RUNTIMES if spec.runtime is None)
         closed |= self._unable_to_fetch({version for rank in ranks for version in rank.versions})
-        spots = self._placing.place_replica(spec, now, avoid, deployment, preempts=False, closed=closed)
+        # Once activated it would break up an idle machine, so in a busy fleet it sooner waits for a fetch.
+        is_busy = need.gpus and 2 * fleet.idle.bit_count() < fleet.size
+        for shut in (closed | fleet.idle, closed) if is_busy else (closed,):
+            spots = self._placing.place_replica(spec, now, avoid, deployment, preempts=False, closed=shut)
+            if not isinstance(spots, Reason):
+                break
         if isinstance(spots, Reason):
             return NO_IDLE_GPUS if spots.code is Code.NO_CAPACITY else spots
         hosts = [fleet.by_name[spot.machine] for spot in spots]
@@ -76,8 +94,20 @@ class StandingBy:
         standbys = self._fleet.by_name[machine].standbys if self._fleet.with_standbys and gpus else ()
         return any(gpu in each.gpus for each in standbys for gpu in gpus)
 
+    def looseness(self, standby: Start) -> int:
+        """The free GPUs on its machines. Activating the tightest first lets the emptier machines empty."""
+        hosts = filter(None, map(self._fleet.by_name.get, standby.machines))
+        return sum(host.level or 0 for host in hosts)
+
     def could_activate(self, standby: Start) -> bool:
-        """Whether its machine passes every rule for a new replica of its deployment."""
+        """Whether its machines pass every rule for a new replica of its deployment."""
+        members = self._state.bookings(standby)
+        if len(members) < (standby.spec.machines or 1) or self._state.winners_over(standby):
+            return False
+        is_leaving = any(each.state is State.STOPPING or each.yields_to for each in (standby, *members))
+        return not is_leaving and all(map(self._passes, members))
+
+    def _passes(self, standby: Start) -> bool:
         need, host = (
             self._needs.of(standby.spec, standby.deployment),
             self._fleet.by_name.get(standby.machine or ""),

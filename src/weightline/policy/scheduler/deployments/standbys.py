@@ -60,8 +60,6 @@ class Standbys:
         is_untried = deployment.standing > 0 and not deployment.has_served
         self._deployment, self._fit = deployment, None
         self._release = plan.good if plan.good and (plan.is_partial or is_untried) else plan.new
-        known = self._cache.state.deployments[deployment.name]
-        self._allowed = standbys_allowed(self._context, known) if known.standby else 0
 
     def activate(self, spec: StartSpec, count: int, only_ready: bool = False) -> list[Start]:
         """Returns at most so many replicas of that release, which serve from this commit on or once ready."""
@@ -81,14 +79,17 @@ class Standbys:
         return [self._rewrite(start, change) for start in chosen]
 
     def take(self, replica: Start) -> bool:
-        """Keeps a replica that would be stopped, unless it has enough that are as far."""
-        if not self._allowed or replica.reason or replica.state is State.QUEUED:
+        """Keeps a replica that would be stopped, unless it has enough that are as far.
+
+        That costs no launch, so only its limit counts, and not its share.
+        """
+        if not (limit := self._deployment.standby) or replica.reason or replica.state is State.QUEUED:
             return False
         if self._fit is None:
             states = [each.state for each in self._live if not self._is_unfit(each)]
             self._fit = list(map(states.count, _FURTHEST_FIRST))
         rivals = sum(self._fit[: _progress(replica) + 1])
-        if rivals >= self._allowed or self._is_unfit(replica) or not self._is_heard(replica):
+        if rivals >= limit or self._is_unfit(replica) or not self._is_heard(replica):
             return False
         self._fit[_progress(replica)] += 1
         role = Role(True, self._cache.stamp())
@@ -100,7 +101,8 @@ class Standbys:
         if not (deployment.standby or deployment.why_fewer_standbys or self._live or self._saved_s):
             self._next_look_s = math.inf
             return deployment
-        kept = 0
+        known, kept = self._cache.state.deployments[deployment.name], 0
+        self._allowed = standbys_allowed(self._context, known) if known.standby else 0
         for start in self._best_first():
             if start.stands_down and not self._is_heard(start):
                 continue  # After a restore it may be serving.
@@ -143,11 +145,18 @@ class Standbys:
 
     def _best_first(self) -> list[Start]:
         """Of equals, one that has only just left the endpoints comes first, since its caches are warm."""
-        bound = self._cache.state.bindings_on
+        bound, looseness = self._cache.state.bindings_on, self._context.planner.looseness
 
         def rank(start: Start) -> tuple[object, ...]:
             arriving = any(each.is_arriving for each in bound.get(start.name, {}).values())
-            return _progress(start), start.trouble is not None, arriving, start.standby, start.name
+            return (
+                _progress(start),
+                start.trouble is not None,
+                arriving,
+                start.standby,
+                looseness(start),
+                start.name,
+            )
 
         return sorted(self._live, key=rank)
 
