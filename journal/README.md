@@ -40,6 +40,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [bytes-between-sites](bytes-between-sites.md) | Gateways, many connections under one stream, and trees among uneven sites | |
 | [holding-back](holding-back.md) | Letting a machine empty for a large replica | Its whole machines, by one-queue |
 | [one-queue](one-queue.md) | Reserving GPUs in turn, booking groups whole, and preemption | |
+| [standby-shares](standby-shares.md) | How standbys give way, and how idle GPUs are shared among them | |
 | [quotas](quotas.md) | Holding a team to its GPUs without stopping its rolls | |
 | [rolls-without-verdicts](rolls-without-verdicts.md) | Retries in place of trials, canaries, and claims that count GPUs | |
 | [drains-with-a-deadline](drains-with-a-deadline.md) | `drain --within` and `leave`: who keeps the time | |
@@ -1089,6 +1090,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [standby_drops_healthy_endpoints](bugs/standby_drops_healthy_endpoints.md) | A controller with a broken link called healthy replicas silent |
 | [standby_hides_the_room_that_a_roll_frees](bugs/standby_hides_the_room_that_a_roll_frees.md) | A standby hid the disk room that a roll had freed |
 | [standby_locks_out_its_agents](bugs/standby_locks_out_its_agents.md) | A standby cluster locked out the agents that had enrolled in it |
+| [standbys_disk_room](bugs/standbys_disk_room.md) | Standbys kept their disk room from the wrong copies |
+| [standing_down_drains_too_briefly](bugs/standing_down_drains_too_briefly.md) | A slow commit shortened the drain before a replica stood by |
 | [start_and_stop_wait_in_silence](bugs/start_and_stop_wait_in_silence.md) | `start` and `stop --wait` waited in silence |
 | [start_during_warming_stalls](bugs/start_during_warming_stalls.md) | A start that arrived during warming stalled |
 | [start_ends_before_its_prestarted_process](bugs/start_ends_before_its_prestarted_process.md) | A start was `stopped` while its prestarted process lived |

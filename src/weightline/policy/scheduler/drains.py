@@ -14,7 +14,17 @@ class Drains:
         self._cache = cache
         self._spans: dict[str, tuple[float, float]] = {}
         """When each drain began and when it ends, on the cache's `working_s`."""
+        self._unseen: set[str] = set()
+        """Those that stand down, and whose drain has yet to be committed."""
         cache.listen_unless_plain(self._changed)
+
+    def committed(self) -> None:
+        """A standby is killed with no grace, so a slow commit must not shorten the drain before that."""
+        now_s = self._cache.working_s
+        for name in self._unseen & self._spans.keys():
+            began_s, end_s = self._spans[name]
+            self._spans[name] = now_s, now_s + end_s - began_s
+        self._unseen.clear()
 
     def elapsed_s(self, start: Start) -> float:
         return self._cache.working_s - self._spans[start.name][0]
@@ -45,6 +55,8 @@ class Drains:
             if new.name not in self._spans:
                 began_s = self._cache.working_now_s
                 self._spans[new.name] = began_s, began_s + self._length_s(new)
+                if new.stands_down:
+                    self._unseen.add(new.name)
         elif old:
             self._spans.pop(old.name, None)
 

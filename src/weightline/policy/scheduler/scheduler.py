@@ -168,6 +168,7 @@ class Scheduler:
         restored = generation != cache.generation
         cache.committed(generation, revision)
         cache.unloaded.check()
+        self._drains.committed()
         self._preemptions.committed()
         self._reloads.committed()
         if restored:

@@ -391,3 +391,17 @@ def test_a_deployment_cannot_take_the_name_of_a_standbys_own_attachment():
     fleet = deployed(0, 1)
     assert fleet.attach("own", "a:1", to=Target(min(ready(fleet)), is_start=True)) is None
     assert fleet.attach("own", "a:2").cause == "name_taken"
+
+
+def test_a_slow_commit_does_not_shorten_the_drain_before_a_replica_stands_by():
+    fleet = deployed(1, 0, size=1, drain_s=2.0)
+    lower = commands.ChangeDeployment("chat", DeploymentChanges(replicas=0, standby=1))
+    fleet.scheduler.submit(lower, fleet.now)
+    changes = fleet.scheduler.step(fleet.now).changes
+    fleet._checker.committed(changes)
+    fleet.now += 1
+    fleet.scheduler.committed(fleet.generation, fleet.revision, fleet.now)
+    fleet.run(1.75)
+    assert not ready(fleet)
+    fleet.run(1.25)
+    assert ready(fleet)
