@@ -12,7 +12,7 @@ from typing import Any, Protocol, TypeVar
 
 from blake3 import blake3
 
-from weightline.common.chunks import HASH_BYTES, Buffer, digest_of
+from weightline.common.chunks import HASH_BYTES, MAX_CHUNK_BYTES, MIN_CHUNK_BYTES, Buffer, digest_of
 from weightline.common.files import unless_moved
 from weightline.records.manifests import FileEntry
 from weightline.transfer.descriptors import SPARE
@@ -170,6 +170,8 @@ class ArrivingFile(StoredFile):
 
     def begin_reading_back(self) -> None:
         """From now on, chunks are written past the page cache. It needs a `handle`."""
+        if self.entry.chunk_bytes % MIN_CHUNK_BYTES or MAX_CHUNK_BYTES % self.entry.chunk_bytes:
+            return  # A bucket's keys may state any size, and the native room for a chunk is fixed.
         self.read_back.append(bytearray(self.chunk_count))
         self.native.read_back = pointer(self.read_back[-1])
 

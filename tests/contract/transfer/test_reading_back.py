@@ -14,11 +14,14 @@ from tests.support.agent.loop_disk import can_mount, loop_disk
 from tests.support.transfer.rig import CHUNK, NO_SOURCE, Machine, Model, Rig, until, via
 from weightline.agent import kernel
 from weightline.agent.store.leases import Lease
+from weightline.common.chunks import MAX_CHUNK_BYTES
+from weightline.records.manifests import FileEntry
 from weightline.records.plans import FetchPlan
 from weightline.records.reasons import WeightlineError
 from weightline.transfer.fetch import Fetch
 from weightline.transfer.files import ArrivingFile
 from weightline.transfer.native import Room, library, pointer
+from weightline.transfer.wire import Keepalive
 
 CONTENT = Random(1).randbytes(40 * CHUNK + 1234)
 
@@ -96,8 +99,21 @@ async def test_a_write_that_went_elsewhere_fails_the_fetch(rig: Rig, model: Mode
     assert not any(file.read_back[-1][1:]) and not any(file.held[1:])
 
 
-def write_first_chunk(file: ArrivingFile) -> None:
+@pytest.mark.parametrize("chunk_bytes", [1000, 4 * MAX_CHUNK_BYTES])
+def test_chunks_of_a_size_that_a_publisher_made_up_are_not_written_directly(
+    path: Path, chunk_bytes: int
+) -> None:
+    """The thread's room for a chunk has a fixed size."""
+    content = bytes(2 * chunk_bytes)
+    file = ArrivingFile(FileEntry("w", len(content), "", chunk_bytes, "0" * 64), path, lambda *_: Keepalive())
+    file.handle = Lease(str(path), writing=True)
+    file.begin_reading_back()
+    assert not file.read_back
+    write_first_chunk(file, content)
+
+
+def write_first_chunk(file: ArrivingFile, content: bytes = CONTENT) -> None:
     """That makes its descriptor direct."""
     place = file.place()
-    addresses = file.native.address, place.address, 0, pointer(CONTENT)
+    addresses = file.native.address, place.address, 0, pointer(content)
     assert library().chunk_write(*map(ctypes.c_void_p, addresses)) == 0
