@@ -60,4 +60,10 @@ A model that wrote none of these changes read each against its promise.
 | The judge of retention | A tag whose publish was repeated in another site displaces none | It holds, since the rule is that of 0.8.0 and the check of what must stay is unchanged. It takes the catalog's word for which tags those are |
 | The simulation of memberships | The agent has 4 s to return, before a start has its 2.5 s | It is looser than one limit for both, but each is bounded, and no promise names a time for that return |
 | The simulation of deadlines | An agent that was away at its deadline has the 10 s that the manual gives it to hear of orders. Seeds 123 and 245 failed without that | Not yet checked |
-| `test_warm_starts` | Its server states the length of its answer, so one that SIGTERM cuts short is no answer. It used to count as a wrong hash: 12 runs gave nine empty answers and no other wrong one | Not yet checked |
+| `test_warm_starts` | Its server states the length of its answer, so one that SIGTERM cuts short is no answer. It used to count as a wrong hash: 12 runs gave nine empty answers and no other wrong one | The inference holds. The one wrong answer of the failed run ended 3 ms after the copy was withdrawn and 3 ms before its server's end, and those of the second before were right. The change also hid a server that cannot read its file, which counts as a wrong answer again |
+| `test_logs` | Lines may be dropped in several gaps | It holds. Every line must still be kept in order or counted, and some must be dropped |
+| `test_changing_machines`, `test_stalled_watch` | A listener takes its port on every address, and the gate controller may watch PersistentVolumes, as in the chart | They hold, with the same assertions |
+| `test_chart_upgrade` | The test of plain mounts deletes the CSIDriver before its upgrade | It holds, since the test of a rollback still upgrades without that step |
+| `test_teams` | `spans` and `made_for` name nothing, and `read_cache` is not logged | It holds. `made_for` is only compared, and the start that is read is checked against the team |
+| `test_cancelled_mounts`, `test_buckets`, `test_real_kubelet`, `test_hooks` | A stub has one more argument, and the others have more cases | They hold |
+| `test_hub_cache` | A reload's hook finds the old copy under no name | It is stricter, and was changed by the model that checked it |

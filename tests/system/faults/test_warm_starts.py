@@ -2,7 +2,7 @@
 
 A server answers each request with the hash of what it reads just then. The record has every answer, and
 whether the start was offered both before and after it. A server that is stopped in the middle of an answer
-has given none, which the length in its header shows.
+has given none, which the length in its header shows. One that cannot read the file has given a wrong one.
 """
 
 import sys
@@ -28,10 +28,14 @@ SERVER = """
 import hashlib, http.server, sys
 class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
+        try:
+            answer = hashlib.sha256(open(sys.argv[1] + "/weights", "rb").read()).hexdigest()
+        except OSError as error:
+            answer = repr(error)
         self.send_response(200)
-        self.send_header("Content-Length", "64")
+        self.send_header("Content-Length", len(answer))
         self.end_headers()
-        self.wfile.write(hashlib.sha256(open(sys.argv[1] + "/weights", "rb").read()).hexdigest().encode())
+        self.wfile.write(answer.encode())
 http.server.HTTPServer((sys.argv[2], int(sys.argv[3])), Handler).serve_forever()
 """
 
