@@ -3,11 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.support.simulation import restores
 from tests.support.simulation.restores import Restores
 from weightline.controller.recovery import _settings_in
 from weightline.etcd.restored_deployments import late_recalls
+from weightline.policy.agent.wishes import Wishes
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
+from weightline.records.levels import LEAST_LEVEL
 from weightline.records.starts import StartSpec
 
 either_agents = pytest.mark.parametrize("old_agents", [False, True])
@@ -503,3 +506,21 @@ def test_a_deleted_deployment_keeps_a_drain_period_that_was_raised_since_the_bac
     fleet.restore(backup)
     fleet.run(50)
     assert len(fleet.servers()) == 2
+
+
+@pytest.mark.parametrize("was_upgraded", [False, True])
+def test_the_limit_of_standbys_outlasts_a_wish_from_which_the_last_release_has_dropped_it(
+    monkeypatch, was_upgraded
+):
+    unheard = Wishes.unheard
+    monkeypatch.setattr(Wishes, "unheard", lambda self: tuple(replace(w, standby=0) for w in unheard(self)))
+    if not was_upgraded:
+        monkeypatch.setattr(restores, "SPEC", replace(restores.SPEC, level=LEAST_LEVEL))
+    fleet = serving(1)
+    fleet.change(standby=2)
+    backup = fleet.back_up()
+    if not was_upgraded:
+        fleet.change(replicas=2)
+    fleet.restore(backup)
+    fleet.run(30)
+    assert (fleet.chat.replicas, fleet.chat.standby) == (1 if was_upgraded else 2, 2)

@@ -10,15 +10,20 @@ from weightline.policy.scheduler.deployments import desired, naming, ranking
 from weightline.policy.scheduler.starts import Starts
 from weightline.records.base import Stamp
 from weightline.records.deployments import Deployment, Desired, RollLimits, Wish
+from weightline.records.levels import STANDBYS_LEVEL
+from weightline.records.machines import Machine
 from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Holding
 
 
-def copy_wish(cache: SchedulerCache, starts: Starts, wish: Wish) -> None:
+def copy_wish(cache: SchedulerCache, starts: Starts, wish: Wish, sender: Machine) -> None:
     """The fields that have been named since the restore stay as they are."""
     known = cache.state.deployments.get(wish.name) or _found(cache, Deployment(**asdict(wish)))
     if wish.revision <= known.copied or wish.revision[0] >= cache.generation:
         return
+    if wish.id == known.id and (sender.spec.level < STANDBYS_LEVEL or wish.revision == known.revision):
+        # An agent of 0.8.0 drops the field, also from what it leaves for its successor.
+        wish = replace(wish, standby=known.standby)
     if deletions.tombstone_of(cache, wish.name, wish.revision):
         if (
             known.restored
