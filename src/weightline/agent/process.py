@@ -299,7 +299,7 @@ class Agent:
             case actions.StopServer():
                 self._servers.stop(action.start_id, action.reason)
             case actions.KillServer():
-                self._servers.kill(action.start_id)
+                self._servers.kill(action.start_id, action.is_standby)
             case actions.AnnounceLeave():
                 self._send_if_upgraded(messages.Leave(action.deadline))
             case actions.ClaimStart():

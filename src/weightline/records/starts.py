@@ -383,7 +383,7 @@ class Start(Data, tag="start"):
     @property
     def is_dispensable(self) -> bool:
         """Whether it is a standby whose GPUs and copies count as free. One that will not die holds them."""
-        return self.standby and not (self.reason and self.reason.cause in LEFTOVER_CAUSES)
+        return self.standby and not (self.reason and self.reason.cause in (UNKILLABLE, DAEMON_NOT_STOPPED))
 
     def gives_way_to(self, other: "Start") -> bool:
         return not other.standby and (self.standby or self.spec.gives_way_to(other.spec))

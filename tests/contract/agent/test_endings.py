@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -74,6 +75,19 @@ async def test_an_exit_is_told_while_the_daemon_is_slow_to_clean_up(home):
         await until(lambda: "yet to answer" in agent.trouble(start))
         (home / "etc/go").touch()
         await agent.next(start, events.ServerExited)
+
+
+async def test_a_standbys_daemon_has_time_to_stop_it_before_that_counts_as_trouble(home, monkeypatch):
+    monkeypatch.setattr(supervision, "STANDBY_EXIT_S", 2.0)
+    stop = ["test", "-e", f"{home}/etc/go"]
+    async with launcher(home, {"r": shell("true", daemon={"stop": stop})}) as agent:
+        start, began = await agent.run("r"), time.monotonic()
+        agent.servers.kill(start, is_standby=True)
+        await until(lambda: "daemon" in agent.trouble(start))
+        waited_s = time.monotonic() - began
+        (home / "etc/go").touch()
+        await agent.next(start, events.ServerExited)
+        assert waited_s >= 2
 
 
 async def test_a_launch_that_fails_ends_its_prestarted_process_first(home, monkeypatch):

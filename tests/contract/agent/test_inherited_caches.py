@@ -48,6 +48,20 @@ async def test_a_runtime_that_does_not_ask_inherits_nothing(home):
         assert await agent.output(await agent.run("r", "m:2", cache_from="m:1")) == "ready\n"
 
 
+async def test_a_standby_that_is_killed_as_it_starts_costs_the_next_server_no_cache(home):
+    slow = 'ls "$0"; [ "$1" != slow ] || { echo begun; exec sleep 600; }; touch "$0/$1"'
+    runtime = shell(slow, "{cache_dir}", "{entry}", params={"entry": "first"}, inherit_cache=True)
+    async with launcher(home, {"r": runtime}) as agent:
+        await agent.run("r")
+        await until(lambda: is_reported(agent))
+        standby = agent.launch("r", "m:2", cache_from="m:1", params={"entry": "slow"})
+        log = Path(agent.servers.logs.files(standby) + ".log")
+        await until(lambda: log.exists() and "begun" in log.read_text())
+        agent.servers.kill(standby, is_standby=True)
+        await agent.next(standby, ServerExited)
+        assert await agent.output(await agent.run("r", "m:2", cache_from="m:1")) == "first\nready\n"
+
+
 async def test_a_copy_that_fails_a_server_is_not_made_again(home):
     async with launcher(home, engine(inherit_cache=True)) as agent:
         await agent.run("r", params={"entry": "poison"})

@@ -266,9 +266,9 @@ class Servers:
     def models_folders(self) -> list[str]:
         return [folder for each in self._supervisors.values() if (folder := each.models_folder)]
 
-    def kill(self, start_id: str) -> None:
+    def kill(self, start_id: str, is_standby: bool = False) -> None:
         if supervisor := self._supervisors.get(start_id):
-            supervisor.kill()
+            supervisor.kill(is_standby)
 
     def move_load(self, order: MoveLoad, manifest: Manifest | None = None) -> None:
         """Its copy must stay pinned until the load has gone. The built-in hooks need the manifest."""
@@ -520,7 +520,7 @@ class Servers:
         async def until_it_ends() -> None:
             with held:
                 reason = await supervisor.run()
-                was_needless = supervisor.awaits_launch and reason is KEEPER_KILLED
+                was_needless = supervisor.gives_way or (supervisor.awaits_launch and reason is KEEPER_KILLED)
                 self._caches.ended(launched, keeper.notes, was_needless)
             del self._supervisors[start_id]
             log.info("%s ended: %s", start_id, reason.message)

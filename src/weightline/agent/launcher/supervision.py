@@ -57,6 +57,8 @@ _RESUME_EVERY_S = 5.0
 _EXPLAIN_ENDING_AFTER_S = 1.0
 _EXPLAIN_DEATH_AFTER_S = 0.2
 """For a deployment's replica, which stays among the endpoints until then. Most exits take less."""
+STANDBY_EXIT_S = 10.0
+"""So much longer may a killed standby take to go before it counts as stuck, and its GPUs cease to be free."""
 _COMMAND_TIMEOUT_S = 60.0
 _UNHEALTHY_BEFORE = Reason(Code.NOT_READY, "its health check failed before its agent restarted", "unhealthy")
 
@@ -92,6 +94,8 @@ class Supervisor:
         self._ending = asyncio.Event()
         self._has_weights = asyncio.Event()
         self._has_ended = self._is_killed = False
+        self.gives_way = False
+        """It was killed as a standby, which says nothing against it."""
         self._freed: str | None = None
         self._held_for: object = None
         self._trouble: Reason | None = _UNHEALTHY_BEFORE if self._unhealthy else None
@@ -186,9 +190,10 @@ class Supervisor:
         self._ending.set()
         self._keeper.stop()
 
-    def kill(self) -> None:
+    def kill(self, is_standby: bool = False) -> None:
         if not self._has_ended:
-            if not self.awaits_launch:
+            self.gives_way |= is_standby
+            if not (self.awaits_launch or is_standby):
                 log.warning("killing %s, which has no more time to exit", self._id)
             self._is_killed = True
             self._ending.set()
@@ -228,7 +233,8 @@ class Supervisor:
             explaining.cancel()
         self._has_ended = True
         if self._launched.clean_up:
-            await clean_up(self._launched.clean_up, self._logs.files(self._id), self._report)
+            patience_s = STANDBY_EXIT_S * self.gives_way
+            await clean_up(self._launched.clean_up, self._logs.files(self._id), self._report, patience_s)
         return (self.awaits_launch and self._stop_reason) or reason
 
     async def _keep_keeper_running(self) -> None:
@@ -388,7 +394,7 @@ class Supervisor:
             notes = self._keeper.notes
             is_killed = notes.killed or self._is_killed
             is_overdue = time.monotonic() - began > EXPLAIN_AFTER_S + (
-                0 if is_killed else self._launched.stop_grace_s
+                STANDBY_EXIT_S * self.gives_way if is_killed else self._launched.stop_grace_s
             )
             if not (is_killed or notes.stopped or notes.status is not None):
                 unheeded_s += _EXPLAIN_ENDING_AFTER_S  # A pause of the whole machine does not count.
@@ -427,14 +433,18 @@ async def _is_set(event: asyncio.Event, timeout_s: float) -> bool:
     return False
 
 
-async def clean_up(commands: CleanUp, files: str, report: Callable[[Reason], None]) -> None:
+async def clean_up(
+    commands: CleanUp, files: str, report: Callable[[Reason], None], patience_s: float = 0.0
+) -> None:
     """Returns once a daemon runs nothing for the start that has these files."""
+    silent_until = time.monotonic() + patience_s
     delay_s, slow = 0.1, daemon_not_stopped("its client has ended, and the daemon has yet to answer")
-    explaining = asyncio.get_running_loop().call_later(_EXPLAIN_ENDING_AFTER_S, report, slow)
+    explaining = asyncio.get_running_loop().call_later(patience_s + _EXPLAIN_ENDING_AFTER_S, report, slow)
     try:
         while problem := await in_thread("clean-up", _stop_and_check, commands):
-            explaining.cancel()
-            report(daemon_not_stopped(problem))
+            if time.monotonic() >= silent_until:
+                explaining.cancel()
+                report(daemon_not_stopped(problem))
             await asyncio.sleep(delay_s)
             delay_s = min(2 * delay_s, EXPLAIN_AFTER_S)
     finally:

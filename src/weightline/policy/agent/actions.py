@@ -430,6 +430,7 @@ class KillServer(Data):
     """Follows StopServer for a standby, or if the server cannot be given its whole `stop_grace`."""
 
     start_id: str
+    is_standby: bool = False
 
 
 class AnnounceLeave(Data):

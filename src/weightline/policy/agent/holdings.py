@@ -421,7 +421,7 @@ class Holdings:
             if hold.phase is not Phase.STOPPING:
                 self._stop(hold, None)
             hold.is_killed = True
-            self._actions_due.add(KillServer(hold.start.name))
+            self._actions_due.add(KillServer(hold.start.name, is_standby=True))
         if hold.phase is Phase.STOPPING:
             return
         if ordered and ordered.state is State.RUNNING and hold.phase is Phase.STARTING and not hold.restart:

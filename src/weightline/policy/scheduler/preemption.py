@@ -241,10 +241,10 @@ class Preemptions:
 
 
 def _will_go(state: CatalogState, loser: Start, winner: Start) -> bool:
+    if loser.standby:
+        return loser.gives_way_to(winner) and loser.is_dispensable
     machine = state.machines.get(loser.machine or "")
-    if not loser.standby and loser.serves_an_outside_server(
-        machine.spec.default_runtime if machine else None
-    ):
+    if loser.serves_an_outside_server(machine.spec.default_runtime if machine else None):
         return False
     return loser.gives_way_to(winner) and not (loser.reason and loser.reason.cause == UNKILLABLE)
 

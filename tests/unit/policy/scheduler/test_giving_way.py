@@ -6,12 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.policy.queueing import QueueFleet
-from tests.support.policy.scheduling import TICK_S
+from tests.support.policy.scheduling import TICK_S, holding
 from weightline.records import commands
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
-from weightline.records.starts import BEHIND_STANDBYS, Start, StartSpec, State
+from weightline.records.starts import BEHIND_STANDBYS, DAEMON_NOT_STOPPED, Start, StartSpec, State
 
 
 def hold(fleet: QueueFleet, version: str, *machines: str) -> None:
@@ -87,6 +87,28 @@ def test_a_standby_that_will_not_die_loses_its_winner_to_another_machine_and_kee
         [State.RUNNING],
     )
     assert fleet.scheduler.planner.free_gpus == 0
+
+
+def test_the_rest_of_a_burst_gets_the_gpus_of_a_standby_that_is_slow_to_exit():
+    fleet = fleet_of(1, 2)
+    (standby,) = stand_by(fleet, gpus=2)
+    (first,) = fleet.ask("a:1")
+    slow = Reason(Code.SERVER_EXITED, "some of its processes have not ended yet", "processes_remain")
+    fleet.report("m0", holding(standby, Phase.STOPPING, slow))
+    fleet.commit()
+    assert fleet.latest(standby).reason == slow
+    (second,) = fleet.ask("a:1")
+    fleet.run(1)
+    assert states(fleet, [first, second]) == [State.RUNNING] * 2
+
+
+def test_a_start_does_not_wait_for_a_standby_whose_daemon_fails_to_stop_it():
+    fleet = fleet_of(2)
+    hold(fleet, "b:1", "m0")
+    (standby,), (start,) = stand_by(fleet, machine="m0"), fleet.ask("b:1")
+    fleet.report("m0", holding(standby, Phase.STOPPING, Reason(Code.STALLED, "it fails", DAEMON_NOT_STOPPED)))
+    fleet.commit()
+    assert (start.machine, fleet.latest(start).machine) == ("m0", "m1")
 
 
 def test_offers_and_free_gpus_are_as_if_there_were_no_standbys():
