@@ -26,9 +26,10 @@ def wait_until_settled(
 ) -> DeploymentView:
     """Somebody else may change the count meanwhile, as an autoscaler does, and the wait goes on.
 
+    It then ends although replicas are still draining, since there may always be some.
     A reason that tells of failures outlasts them, so it counts only once a replica fails during the wait.
     """
-    latest, has_failed = asked, False
+    latest, has_failed, is_rescaled = asked, False, False
     past_failure_at: float | None = None
     lost_at = inf
     began = read_at = time.monotonic()
@@ -37,7 +38,8 @@ def wait_until_settled(
         if release_of(latest) != release_of(asked):
             message = f"the deployment {asked.name} was given another release meanwhile"
             raise WeightlineError(Code.CONFLICT, message)
-        if latest.settled:
+        is_rescaled |= latest.replicas != asked.replicas
+        if latest.settled or (is_rescaled and _only_drains(latest)):
             return latest
         is_lost = latest.reason is not None and latest.reason.cause == NO_SOURCE
         lost_at = min(lost_at, read_at) if is_lost else lost_at
@@ -56,3 +58,9 @@ def wait_until_settled(
             elif not now.settled and now.reason and now.reason.cause in (CRASH_LOOP, KEEPS_FAILING):
                 has_failed = (failed_at(asked.name) or 0.0) > (past_failure_at or 0.0)
             latest, read_at = now, time.monotonic()
+
+
+def _only_drains(shown: DeploymentView) -> bool:
+    moved = min(shown.replicas, shown.canary or shown.replicas)
+    is_as_specified = (shown.serving, shown.up_to_date) == (shown.replicas, moved) and not shown.reason
+    return is_as_specified and bool(shown.counts.get("stopping"))

@@ -65,3 +65,14 @@ def test_a_wait_fails_if_any_part_of_its_release_is_undone(change):
     client = SimpleNamespace(get_deployment=lambda _: replace(ASKED, settled=True))
     with pytest.raises(WeightlineError, match="another release"):
         Client.wait_for_deployment(client, replace(ASKED, **change))
+
+
+def test_it_does_not_wait_for_the_drains_that_an_autoscaler_keeps_beginning():
+    def shown(replicas: int, serving: int, up_to_date: int) -> DeploymentView:
+        fields = {"replicas": replicas, "serving": serving, "up_to_date": up_to_date}
+        return replace(ASKED, reason=None, counts={"stopping": 1}, **fields)
+
+    views = [shown(3, 3, 3), shown(2, 2, 1), shown(4, 3, 3), shown(3, 3, 3)]
+    client = SimpleNamespace(get_deployment=lambda _: views.pop(0), starts=lambda **_: ())
+    Client.wait_for_deployment(client, views[0])
+    assert not views

@@ -102,7 +102,7 @@ class DeploymentCalls(StartCalls):
         """Returns the deployment once it is `settled`, or raises TimeoutError.
 
         It fails if the release halts, keeps failing or is replaced by another. Given only a name, it waits
-        for the release that the deployment has now.
+        for the release that the deployment has now. If the count changes meanwhile, it waits for no drain.
         """
         if isinstance(deployment, str):
             deployment = self.get_deployment(deployment)
