@@ -6,6 +6,6 @@
 
 **Cause.** Rules were changed and deleted after the deployments, so the old rule held for the rest of the run, and after a run that stopped.
 
-**Fix.** A rule that goes or changes is withdrawn first. Writing the wider rule first would be wrong, since setting a rule also lets go of the tags from before a restore, whose deployments may not be back yet.
+**Fix.** A rule that goes or changes is withdrawn first. Writing the wider rule first would be wrong, since setting a rule also lets go of the tags from before a restore, whose deployments may not be back yet. Kept copies are now written before deployments too, since an unchanged rule could purge a version that the file had begun to keep.
 
 **Test.** `test_a_former_rule_takes_nothing_that_the_file_stops_sparing` in `tests/system/client/test_apply.py`.

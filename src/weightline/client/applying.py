@@ -16,7 +16,7 @@ from weightline.records.reasons import WeightlineError
 from weightline.records.starts import ENDED_STATES
 from weightline.records.views import DeploymentView, StartView
 
-_ORDER = ("-retain", "teams", "-attachments", "deployments", "attachments", "keep", "retain")
+_ORDER = ("-retain", "teams", "keep", "-attachments", "deployments", "attachments", "retain")
 """A rule goes before, and comes after, whatever spares a version from it. The other deletions come last."""
 
 
@@ -110,5 +110,5 @@ class Applying:
 
 
 def _stage(change: Difference) -> int:
-    kind = "-" * (change.action == "delete") + change.kind
+    kind = "-" * (change.action == "delete" or change.after.get("copies") == 0) + change.kind
     return _ORDER.index(kind) if kind in _ORDER else len(_ORDER)

@@ -224,6 +224,18 @@ def test_a_former_rule_takes_nothing_that_the_file_stops_sparing(cluster, client
     assert [each.last for each in client.retention()] == [8] * (name == "wider")
 
 
+def test_a_version_that_the_file_keeps_is_kept_before_its_deployment_lets_go(cluster, client, file):
+    for tag in range(2):
+        publish(cluster, f"kept:{tag}", size=1000, warm=0)
+    entries = '[retain.kept]\nlast = 1\n[deployments.d]\nversion = "kept:{}"\n'
+    client.apply(file(entries.format(0)))
+    refused = '[deployments.e]\nversion = "m:1"\nruntime = "pin"\npreemptible = true\n'
+    with pytest.raises(WeightlineError, match=r"deployments\.e"):
+        client.apply(file(f'{entries.format(1)}{refused}[keep."kept:0"]\ncopies = 1'))
+    eventually(lambda: (shown := client.get_version("kept:0")).keep or shown.retired)
+    assert not client.get_version("kept:0").retired
+
+
 def test_the_wait_fails_for_a_deployment_that_cannot_serve_even_if_nothing_differs(client, file):
     path = file('[deployments.d]\nversion = "m:1"\nreplicas = 1\ngpus = 64')
     client.apply(path)
