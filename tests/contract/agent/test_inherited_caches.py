@@ -1,15 +1,17 @@
 """A release begins with a copy of an earlier one's `{cache_dir}`, and gives nothing back to it."""
 
+import asyncio
 import errno
 import os
 import shutil
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from tests.support.agent.confined import shell, write
 from tests.support.agent.launcher import kill_servers, launcher, marked, until
+from weightline.agent.launcher import shared_caches
 from weightline.agent.launcher.caches import Caches
 from weightline.agent.launcher.shared_caches import SharedCaches
 from weightline.policy.agent.events import CachesFound, PrestartEnded, ServerExited, ServerLaunched
@@ -82,6 +84,14 @@ async def test_a_shared_cache_is_mixed_with_no_other_and_needs_its_room_only_onc
         await until(lambda: is_reported(agent))
         agent.servers._caches._shared = SharedCaches(Mock(), Mock(), Mock(), 1000)
         assert await agent.output(await agent.run("r", "m:2", cache_from="m:1")) == "shared\nready\n"
+
+
+@pytest.mark.parametrize(("size", "is_fetched"), [(1000, True), (1001, False)])
+async def test_a_shared_cache_is_fetched_only_within_the_cap(tmp_path, monkeypatch, size, is_fetched):
+    monkeypatch.setattr(shared_caches, "manifest_of", AsyncMock(return_value=Mock(bytes=size, files=())))
+    caches, shared = Caches(tmp_path, 1000), SharedCaches(Mock(), Mock(), asyncio.ensure_future, 1000)
+    async with shared.fetched("s-1", caches.folder("r", "m:1"), caches, 60) as files:
+        assert bool(files) == is_fetched
 
 
 async def test_a_copy_keeps_times_and_links_reads_nothing_outside_and_obeys_the_cap(tmp_path):
