@@ -81,9 +81,9 @@ class Checker:
                     seen.intact[best.key] = etag
         return seen
 
-    def _remember(self, findings: OrderedDict[K, V], key: K, found: V) -> None:
+    def _remember(self, findings: OrderedDict[K, tuple[float, V]], key: K, found: tuple[float, V]) -> None:
         with self._lock:
-            findings[key] = found
+            findings[key] = max(found, findings.get(key, found), key=lambda each: each[0])
             findings.move_to_end(key)
             if len(findings) > REMEMBERED:
                 findings.popitem(last=False)

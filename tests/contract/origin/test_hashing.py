@@ -186,3 +186,18 @@ async def test_looks_that_wait_together_share_their_work_and_those_given_up_cost
     assert not disk.begun
     origin.holding(CONTENT).write_bytes(b"")
     assert not look(lambda: False).intact
+
+
+async def test_a_slow_look_does_not_replace_the_finding_of_a_later_one(origin, file, monkeypatch):
+    own = checker.Checker(ObjectFiles(Path(origin.config.dir)), BadSpots(), lambda _: None)
+    look, look_at, later = partial(own.look, file.copy.sha256, "", lambda: False), own._look_at, []
+
+    def overtaken(sha256):
+        monkeypatch.setattr(own, "_look_at", look_at)
+        look()
+        later.append(own._looked[sha256])
+        return look_at(sha256)
+
+    monkeypatch.setattr(own, "_look_at", overtaken)
+    look()
+    assert [own._looked[file.copy.sha256]] == later
