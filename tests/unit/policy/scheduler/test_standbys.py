@@ -405,3 +405,18 @@ def test_a_slow_commit_does_not_shorten_the_drain_before_a_replica_stands_by():
     assert not ready(fleet)
     fleet.run(1.25)
     assert ready(fleet)
+
+
+def test_several_activations_together_leave_the_gpus_that_another_deployment_has_reserved():
+    fleet = AttachingFleet(1, 8)
+    wide = DeploymentChanges("m:1", 1, gpus=2, drain_s=20, max_surge=0, max_unavailable=1)
+    fleet.submit(commands.ChangeDeployment("wide", wide, create=True))
+    fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges("m:1", 0, standby=6), create=True))
+    fleet.run(LOAD_S)
+    fleet.submit(commands.ChangeDeployment("wide", DeploymentChanges(gpus=4)))
+    run_until(fleet, lambda: fleet.catalog.deployments["wide"].room_due == {"m0": 2}, 15)
+    assert len(ready(fleet)) == 6
+    change(fleet, replicas=6)
+    assert len(serving(fleet)) == 4
+    fleet.run(30)
+    assert sorted(len(start.gpus) for start in fleet.running()) == [1, 1, 1, 1, 4]

@@ -10,6 +10,7 @@ that it has too many of. The rest of a pass never sees them. Each is in one of t
 
 import math
 from functools import partial
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -73,10 +74,13 @@ class Standbys:
             replicas = cache.state.starts_of_deployment[self._deployment.name].values()
             staying = [each for each in replicas if each.spec == spec and each.is_serving]
             ready = spread_first(ready, staying, len(staying) + count, cache.state.machines)
-        chosen = [*ready, *starting][:count]
-        self._saved_s += [max(0.0, (s.running_at or cache.now) - s.created_at) for s in chosen if s.standby]
-        change = partial(_active, role=Role(False, cache.stamp()), now=cache.now)
-        return [self._rewrite(start, change) for start in chosen]
+        change, activated = partial(_active, role=Role(False, cache.stamp()), now=cache.now), list[Start]()
+        # Each takes GPUs, and what it leaves on its machine may be reserved for others.
+        for start in islice(filter(self._may_serve, (*ready, *starting)), count):
+            activated.append(self._rewrite(start, change))
+            if start.standby:
+                self._saved_s.append(max(0.0, (start.running_at or cache.now) - start.created_at))
+        return activated
 
     def take(self, replica: Start) -> bool:
         """Keeps a replica that would be stopped, unless it has enough that are as far.
