@@ -131,6 +131,7 @@ def test_a_large_fleet_that_is_short_keeps_gpus_idle_and_pauses_after_a_kill():
     fleet.stop(*fleet.ask("b:1", machine=next(iter(fleet.catalog.standbys_of["a"].values())).machine))
     fleet.run(60)
     assert ready(fleet, "a") == [10]
+    assert fleet.catalog.deployments["a"].why_fewer_standbys.cause == "gave_way"
     fleet.run(70)
     assert ready(fleet, "a") == [11]
 

@@ -27,6 +27,7 @@ from weightline.records.starts import PIN_RUNTIMES, Start, StartSpec, State
 MOST_A_MACHINE = 64
 """Nothing else bounds the standbys that need no GPU."""
 NO_IDLE_GPUS = Reason(Code.NO_CAPACITY, "no machine that suits it has idle GPUs and disk room to spare")
+GAVE_WAY = Reason(Code.NO_CAPACITY, "one has lately given way, so the next waits two minutes", "gave_way")
 AWAITS_COPY = Reason(Code.NOT_READY, "its copy is being fetched in the background")
 
 
@@ -52,7 +53,7 @@ class StandingBy:
         if isinstance(need := self._needs.of(spec), Reason):
             return need
         if self._sharing.pauses(spec.version, now):
-            return NO_IDLE_GPUS
+            return GAVE_WAY
         ranks = self._needs.of_ranks(need)
         closed = fleet.short_of_idle_gpus(need.gpus) | fleet.awaited | self._index.clearing | fleet.slow_disks
         closed |= fleet.mask(
