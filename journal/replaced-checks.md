@@ -67,3 +67,5 @@ A model that wrote none of these changes read each against its promise.
 | `test_teams` | `spans` and `made_for` name nothing, and `read_cache` is not logged | It holds. `made_for` is only compared, and the start that is read is checked against the team |
 | `test_cancelled_mounts`, `test_buckets`, `test_real_kubelet`, `test_hooks` | A stub has one more argument, and the others have more cases | They hold |
 | `test_hub_cache` | A reload's hook finds the old copy under no name | It is stricter, and was changed by the model that checked it |
+| The scripted fleet of reloads | A standby's hook needs no drain | It holds, since the judge of standbys times the drain before a replica becomes one |
+| The judge of standbys, in the networked worlds | An activation may be of the release before its commit, since a commit can hold a higher count and then a new release | It was looser than it had to be, and passed an old release in the very commit of a change. Now the activation's stamp must precede the deployment's revision |

@@ -41,7 +41,6 @@ class Judge:
         if (deployment := state.deployments.get("chat")) is None:
             return
         earlier, self._earlier = self._earlier or deployment, deployment
-        wanted = [deployment.target, deployment.last_good, *[earlier.target] * self._has_batches]
         for start in self._before.values():
             old = before.get(start.name, start)
             if old.is_serving and not start.is_serving:
@@ -52,6 +51,8 @@ class Judge:
             if old.stands_aside and not start.stands_aside and start.state is not State.STOPPING:
                 self._counts[f"activated {old.state}"] += 1
                 self._counts["activated groups"] += bool(start.group)
+                came_first = self._has_batches and start.role_since < deployment.revision
+                wanted = [deployment.target, deployment.last_good, *[earlier.target] * came_first]
                 _check_activation(state, wanted, old, start)
         kept = [s for s in self._before.values() if s.standby and s.state is not State.STOPPING]
         assert len(kept) <= deployment.standby, "too many standbys"
