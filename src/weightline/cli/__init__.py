@@ -17,7 +17,6 @@ from weightline.cli.usage import UsageError
 from weightline.records.reasons import Code, WeightlineError
 
 COMMANDS = {
-    "Try it": {"lab": "demo up down fault bench", "simulate": "simulate workload"},
     "Models": {
         "publish": "publish pull purge",
         "versions": "versions copies warm retire verify",
@@ -41,6 +40,7 @@ COMMANDS = {
     "Teams": {"teams": "team teams", "tokens": "token tokens", "changes": "changes"},
     "Several sites": {"sites": "sites site"},
     "Kubernetes": {"csi": "node-agent csi", "gate": "gate pod-controller"},
+    "Local lab": {"lab": "demo up down fault bench", "simulate": "simulate workload"},
 }
 """Heading, module and commands. A command is the function, or App, of that name in the module."""
 
