@@ -108,3 +108,16 @@ One run of 1,000 at a host load of 71, with py-spy sampling the holder of the in
 So three quarters of the agent's samples handle whole states, and indexes within a step could remove at most the first row. Linear time also needs orders and reports that carry only changes. That is not built.
 
 One small waste remains: each step lists a waiting pin's unread copies even after the second in which they would be read first. That listing took about 3% of the agent's samples.
+
+## More cores make it slower
+
+On 32 quiet cores, 300 versions took 9.6 to 12.0 s, with 8.6 to 11.2 s of the agent's time, and 0.8.0 took 9.2 to 11.9 s. A run of 3,000 there was ended after 150 s, which included its publishing. On four busy cores of another host:
+
+| Versions | The agent may use | Seconds | The agent's time, for each version |
+|---|---|---|---|
+| 300 | Four cores | 7.4, 7.7 | 17 ms |
+| 1,500, while profiled | Four cores | 24.2 | 13 ms |
+| 300 | One core | 5.7, 5.2 | 8 to 9 ms |
+
+So up to 1,500 nothing grows as the square any more. In that profile, steps held the interpreter lock for 35% of the samples, reports for 8% and threads for 32%, and no single line of ours for over 4%.
+Half of the agent's time goes when it has one core, which points to handing that lock between cores. Confining the agent is no cure, since its servers and hashers would inherit that, and a large fetch needs the cores. What remains is one thread that takes many tiny copies from the request to the pin. It was not built, and both targets are **missed**.

@@ -35,3 +35,10 @@ With one check, a cold start still read the whole copy after its fetch. Trusting
 - **Peers** that keep step are handed each chunk in memory. Plain chunks from the origin had been left for them to read from the cache, which would now be the disk, so those are copied.
 - **Whether the reads were direct** is tried afterwards, since ext4 with `data=journal` agrees and uses the cache. Btrfs cannot be tried that way, and gets the single read after the fetch.
 - **Wrong guess.** A check that only a fetch has read for does for the cache and for the disk, and at first stayed so until an inspection had ended. The simulation found an inspection that was cancelled after reading the rest through the cache, whose blocks then counted for a direct reader.
+- **A fetch's length is not its read's.** At first a fetch that had stalled for an hour was carried for another hour. It now counts for no longer than a read of the copy would take. Its first chunks are still an hour old at the launch, though younger than the request.
+
+## Figures
+
+[Performance](../docs/reference/performance.md#large-models) has both changes beside 0.8.0. The second start shows the carried check by itself: 3.6 s in place of 5.3 s, which is one read of 1.7 s. A cold start went from 8.9 s to 5.5 s, which is two such reads, so reading back saves the other. It was not timed alone.
+
+In single runs of four machines that relayed 400 MB to a direct runtime on ext4, each agent read its disk 1.00 to 1.02 times: in a plain burst, when the start came halfway through a warming, onto full disks, and for a delta. So the peers were served from memory.

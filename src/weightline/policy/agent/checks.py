@@ -34,6 +34,8 @@ class Check:
     """The job of that fetch, until an inspection has ended."""
     ended_at: float = inf
     good_until: float = -inf
+    idle_s: float = 0.0
+    """How much longer its fetch took than a read of the copy would have."""
 
     def counts_for(self, hold: Hold) -> bool:
         """A pin may share a read that was under way when its start came. Nothing else may."""
@@ -41,7 +43,7 @@ class Check:
         return hold.began_at <= (self.ended_at if is_for_pin else self.began_at)
 
     def end(self, now: float) -> None:
-        self.ended_at, self.good_until = now, now + max(CARRIED_S, now - self.began_at)
+        self.ended_at, self.good_until = now, now + max(CARRIED_S, now - self.began_at - self.idle_s)
 
 
 class Checks:
@@ -68,9 +70,10 @@ class Checks:
             if numbers:
                 self._actions_due.add(ReadBack(copy.job, numbers, always))
 
-    def fetched(self, event: Fetched, now: float) -> None:
+    def fetched(self, event: Fetched, disk_bytes_per_s: float, now: float) -> None:
         for check in self._checks:
             if check.number in event.read_back:
+                check.idle_s = max(0.0, now - check.began_at - check.copy.manifest.bytes / disk_bytes_per_s)
                 check.end(now)
 
     def for_hold(
@@ -87,7 +90,7 @@ class Checks:
         """Takes the end of an inspection that began then. Returns whether all that it carried was in time."""
         for check in checks:
             if check not in carried:
-                check.began_at = began_at
+                check.began_at, check.idle_s = began_at, 0.0
                 check.end(now)
             elif check.fetch >= 0:  # The read has gone on with what the fetch left.
                 check.end(check.ended_at + now - began_at)

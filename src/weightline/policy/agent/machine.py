@@ -316,7 +316,7 @@ class AgentState:
                 self.store.survey()
             case events.Fetched():
                 self.store.fetched(event, now)
-                self.verifier.checks.fetched(event, now)
+                self.verifier.checks.fetched(event, self.verifier.disk_bytes_per_s, now)
             case events.Flushed():
                 self.store.flushed(event, now)
             case events.Failed():

@@ -270,3 +270,16 @@ def test_starts_that_share_a_file_among_other_versions_each_read_it_once(scene, 
     scene.place(first), scene.place(second)
     scene.settle()
     assert {first, second} <= {*scene.agent.launches} and reads(scene) == 2
+
+
+@pytest.mark.parametrize(("delay_s", "expected"), [(39, 0), (41, 1)])
+def test_a_stalled_fetch_is_carried_only_for_as_long_as_a_read_would_have_taken(cold, delay_s, expected):
+    cold.agent.state.verifier.disk_bytes_per_s = MODEL.bytes / 40
+    start = cold.queue(MODEL, runtime="direct")
+    cold.settle(cold.agent.disk_chores)
+    cold.wait(3600)
+    cold.settle()
+    cold.wait(delay_s)
+    cold.place(start)
+    cold.settle()
+    assert (cold.agent.launches[-1], reads(cold)) == (start, expected)
