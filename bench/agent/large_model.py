@@ -2,7 +2,7 @@
 
     python -m bench.agent.large_model [--checkout DIR] [--disks xfs ext4] [--servers cached direct]
 
-It needs root, loop devices and cgroup v1. The disk is a loop device in memory. The agent and its server share
+It needs root, xfsprogs and cgroup v1. The disk is a loop device in memory. The agent and its server share
 `--memory`. Each case is a cold start on an empty disk, and then a second start. The bound is the link's time,
 for a cold start, plus the server's own read. Reads of the disk are in multiples of the model's size, and the
 agent's are all but the server's, until some seconds after it was ready. The server checks every byte.
