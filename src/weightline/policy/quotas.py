@@ -131,7 +131,13 @@ class Quotas:
     def is_beyond(self, start: Start) -> bool:
         """Whether a server that is not on record would take its team over its quota."""
         quota = self._quota(team := team_of(start, self._teams), start.spec)
-        return quota is not None and bool(start.gpus) and self.used(team) + len(start.gpus) > quota
+        used = self.used(team)
+        if (name := start.deployment or "") in self._charges:
+            # It takes the place of a replica that its deployment lacks, or has only queued.
+            queued = (s for s in self._replicas.get(name, {}).values() if s.state is State.QUEUED)
+            placed = self.held.get(Account(team, name), 0) - sum(s.spec.replica_gpus for s in queued)
+            used += max(0, placed) - self._charges[name]
+        return quota is not None and bool(start.gpus) and used + len(start.gpus) > quota
 
     def count_for(self, deployment: Deployment) -> tuple[int, Reason | None]:
         """How many replicas it may run now, and why not its count."""

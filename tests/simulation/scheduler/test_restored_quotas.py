@@ -138,3 +138,25 @@ def test_a_deployment_that_is_found_on_a_dead_machine_stays_within_its_teams_quo
     fleet.cut.clear()
     fleet.run(60)
     assert fleet.catalog.quotas.used("t") == 4 and len(fleet.servers()) == 3
+
+
+@pytest.mark.parametrize(("count", "quota", "kept"), [(4, 4, 4), (8, 4, 4), (4, 2, 2)])
+def test_replicas_there_are_kept_as_far_as_their_deployment_has_a_share_for_them(
+    count: int, quota: int, kept: int
+) -> None:
+    fleet = Restores(machines=1)
+    fleet.submit(commands.SetTeam("t", 4))
+    changes = DeploymentChanges(version="a:1", replicas=count)
+    fleet.submit(commands.ChangeDeployment("t/chat", changes, create=True))
+    fleet.run(10)
+    backup = fleet.back_up()
+    fleet.submit(commands.StopStarts(tuple(fleet.catalog.starts)))
+    fleet.run(60)
+    assert len(serving := set(fleet.servers())) == 4
+    fleet.cut.add("m0")
+    fleet.restore(backup)
+    fleet.submit(commands.SetTeam("t", quota))
+    fleet.run(330)
+    fleet.cut.clear()
+    fleet.run(60)
+    assert len(serving.intersection(fleet.servers())) == kept == fleet.catalog.quotas.used("t")
