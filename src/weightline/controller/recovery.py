@@ -114,7 +114,7 @@ class Recovery:
             self._mirroring.repeat(self._write_to_mirrors),
             self._recover_while_leading(),
             self._repeat_own_facts(),
-            self._recall_as_guest(),
+            self._recall_from_outside(),
             self._follow_revocations_in_drill(),
             self._reminders.run(),
             self._mend_list_at_origin(),
@@ -459,16 +459,25 @@ class Recovery:
                     else:
                         await asyncio.sleep(_REFUSED_RETRY_S)
 
-    async def _recall_as_guest(self) -> None:
-        """A guest's restore does not wait for other sites, and a new controller has no list of its own."""
+    async def _recall_from_outside(self) -> None:
+        """A guest's restore does not wait for other sites, and any controller's folder may be new or old."""
         catalog, done = self._catalog, None
         while True:
             await asyncio.sleep(RETRY_S)
             occasion = catalog.generation, shares_names(self._sites), len(catalog.state.sites) > 1
-            if occasion != done and catalog.loaded and self._is_guest:
-                with suppress(WeightlineError):
-                    await self._take_guests_facts()
+            if occasion != done and catalog.loaded:
+                with suppress(WeightlineError, Gone):
+                    await (self._take_guests_facts() if self._is_guest else self._take_removals())
                     done = occasion
+
+    async def _take_removals(self) -> None:
+        """Only these, so that nobody who can write to the origin gains anything at a mere restart."""
+        it = await self.facts_in(self._origin)
+        self.remember(
+            Lasting(
+                retired=it.retired, purged=it.purged, revoked=it.revoked, revoked_tokens=it.revoked_tokens
+            )
+        )
 
     async def _follow_revocations_in_drill(self) -> None:
         """A drill reads production's weights, so a token that is revoked there must end here too."""

@@ -331,6 +331,33 @@ async def nor_does_one_on_folders_from_before_its_join_even_after_a_restore(worl
 
 
 @story
+async def old_copies_of_all_folders_learn_from_the_origin_what_was_revoked_since(world: SharedNames) -> None:
+    async def is_accepted() -> bool:
+        return bool(await a.call(lambda api: api.principals.look_up("ci")))
+
+    (a,) = await _sites(world, "a")
+    await a.call(lambda api: tokens.make_token(api, TokenBody("ci", "admin", sha256=hash_of("ci")), None))
+    await world.save(a, "old:1", b"old")
+    await asyncio.sleep(2)
+    catalog = a.disks.snapshot()
+    lists = {path: path.read_bytes() for path in a.folder.glob("*/lasting.json")}
+    await a.insist(lambda core: tokens.revoke_token(a.api_of(core), "ci", None))
+    await a.confirm(commands.RetireVersion("old:1"))
+    world.fleet.cut("a")
+    a.kill()
+    a.disks.begin_with(catalog)
+    for path, content in lists.items():
+        path.write_bytes(content)
+    for controller in a.controllers:
+        controller.boot()
+    await asyncio.sleep(30)
+    assert await is_accepted(), "with no origin, it looks like a power cut"
+    world.fleet.heal()
+    await asyncio.sleep(15)
+    assert not await is_accepted() and a.state.versions["old:1"].retired
+
+
+@story
 async def a_read_that_waits_for_another_site_shows_no_dead_server_as_well(world: SharedNames) -> None:
     a, b = await _sites(world, "ab")
     here, there = await _ask(a, 1, "a"), await _ask(a, 1, "b")
