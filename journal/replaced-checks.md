@@ -69,3 +69,20 @@ A model that wrote none of these changes read each against its promise.
 | `test_hub_cache` | A reload's hook finds the old copy under no name | It is stricter, and was changed by the model that checked it |
 | The scripted fleet of reloads | A standby's hook needs no drain | It holds, since the judge of standbys times the drain before a replica becomes one |
 | The judge of standbys, in the networked worlds | An activation may be of the release before its commit, since a commit can hold a higher count and then a new release | It was looser than it had to be, and passed an old release in the very commit of a change. Now the activation's stamp must precede the deployment's revision |
+
+## Tests of restores, rolls and write-back that changed in 0.9.0
+
+A model that wrote none of these changes checked each against its promise.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The judge of rolls | It left restarted replicas out of the canary's count and the retry's | It did not hold for canaries, and hid [a bug](bugs/restart_doubles_a_canary.md), so they count again. It holds for a halt, where no promise bounds a retry that is being replaced |
+| `test_mirrors` of an installation | It expects the refusal of a promotion, and then forces it | It is stricter. The refusal must name no lacking version, which is what the unforced call showed |
+| The simulation of promotions | It waits for the promoter's records before it saves | It holds. The runbook says that nothing is saved until then, the wait is bounded, and the other callers still save during it |
+| The breakages in `test_promotions` and `test_disasters` | One also switches off the reading of mirrors' lists, and one has a new argument | They hold. Each must still be noticed as the same violation |
+| `test_heartbeats` | It supplies the proxies' echoes where four or more machines are gone | It holds, but the lagging controller never got an echo. It now has an old one |
+| `test_drills` | It waits for a new cluster's last list before it counts the drill's writes | It holds, since it still compares every byte while production runs. It saw only the origin's first folder, and now also looks for the drill's lists in the second |
+| `test_store`, on a member without a quorum | It waits until the others' threads have stopped | It holds. That only makes sure of the fault |
+| `commit_checker.check_group`, as it now stands | Any reprieve counts on a machine that an operator gave up | It holds. Each survivor must still have a time to stop, and the group must be out of the endpoints. `test_returns` tells heard members from silent ones |
+| `test_write_back`, on a disk as fast as the link | It allows no pause at all, where it allowed short ones | It is stricter. It now lets the first rest begin before it times that, which a busy host could have reversed |
+| `slow_return` of the fault suite | After a restore, starts are excused while a fault at the origin lasts and the catalog says that it awaits the origin | Not yet checked by another. In the run of seed 902 that failed, the origin trickled for 22 s from before the restore's end, and a start was served 0.7 s after that |

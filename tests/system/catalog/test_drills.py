@@ -83,6 +83,9 @@ def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let
         spare.run("catalog", "restore", production.root / "first", "--drill")
         assert shown(spare)[1] == UNTOUCHED[1]
         assert objects_at_origin(production) == before
+        # Production still fills its mirror, so there only the drill's own keys can be told apart.
+        mirrored = [path.name for path in (production.root / "origin/mirror-data").rglob("*catalogs*")]
+        assert mirrored and not any("drill" in name for name in mirrored)
     restore_over(production, production.root / "first")
     eventually(lambda: shown(production) == UNTOUCHED)
 

@@ -59,8 +59,8 @@ def test_it_notices_a_silent_machine_in_time_but_blames_none_for_itself(
     while host.now < 4:
         for name in machines[unheard if host.now else 0 :]:
             sessions._mark_heard(name)
-        if silent > agents.FEW_LATE:
-            clock.passed_on_s = clock.listening_s  # Its proxies have echoed that.
+        if silent > agents.FEW_LATE or not host.now:
+            clock.passed_on_s = clock.listening_s  # Its proxies echo that, but only at first if they lag.
         host.now += turn_s if denied_share else 60
         clock.tick()
         sessions.tick()

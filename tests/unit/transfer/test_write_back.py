@@ -67,6 +67,7 @@ async def test_a_disk_that_is_as_fast_as_the_link_is_not_left_idle_with_work_wai
     monkeypatch.setattr(asyncio, "timeout", lambda pause_s: pauses.append(pause_s) or timeout(pause_s))
     write_back = WriteBack(asyncio.Semaphore(1))
     running = asyncio.create_task(write_back.run())
+    await asyncio.sleep(0)  # Its first rest begins.
     await asyncio.sleep(4 * GATHER_S)
     assert not pauses, "it looks for work that nobody has brought"
     paused_by_then = set()
