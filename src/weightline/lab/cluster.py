@@ -1,5 +1,6 @@
 """A whole cluster on this machine, each node a process of its own with a folder for a disk."""
 
+import errno
 import fcntl
 import shutil
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -70,8 +71,18 @@ class LocalCluster:
             raise WeightlineError(
                 Code.BAD_REQUEST, f"cannot make a cluster in {self.layout.root}: {error.strerror}"
             ) from None
-        with self._lock(), ExitStack() as claims:
+        with self._lock():
             is_new = not self.layout.blueprint.exists()
+            try:
+                return self._bring_up(options, is_new)
+            except WeightlineError as error:
+                # A claim keeps other clusters off a port, but not a program that asks for that very one.
+                if not (is_new and f"[Errno {errno.EADDRINUSE}]" in str(error)):
+                    raise
+            return self._bring_up(options, is_new)
+
+    def _bring_up(self, options: dict[str, object], is_new: bool) -> Blueprint:
+        with ExitStack() as claims:
             try:
                 blueprint = self._create(options, claims) if is_new else self._reopen(options)
                 self._start_all(blueprint, is_new)
