@@ -70,3 +70,29 @@ with no standby involved, on what those worlds assume, and are left as they are:
 - The world of deadlines gives an agent 1 s after a pause, but an agent that wakes past its deadline waits up to 10 s for
   orders.
 - The world of attachments expects its deployment to find room, but starts that nobody stops can fill the fleet.
+
+`python -m tests.support.faults.standbys run` found no violation in six runs of 20 s, one of 40 s, and one of 120 s with four
+restores.
+
+## Measurements
+
+These are of `bench.servers.standbys`, on four cores of a host that was overloaded with other work. They have not been
+repeated on a quiet one. vLLM ran SmolLM2-135M, compiled, at `7f213188`. llama.cpp ran a tiny model of random weights, a
+little earlier.
+
+| Seconds | vLLM | llama.cpp |
+|---|---|---|
+| From the higher count to an endpoint, with a standby | 0.027, 0.013, 0.011 | 0.026, 0.032 |
+| The same to the first token | 2.9, 1.1, 4.6 | 0.083, 0.097 |
+| A further request to that server, alone | 3.0, 0.066, 2.0 | 0.005, 0.005 |
+| To the first token with no standby | 50.7, 46.3, 38.9 | 0.19, 0.21 |
+| From a server's SIGKILL until its standby is an endpoint | 0.29, 0.27, 0.27 | 0.036, 0.025 |
+| That standby's first request | 2.0, 0.31, 0.28 | 0.066, 0.086 |
+
+The target for the first token is 0.3 s and one request's own time. Weightline's share is under 0.04 s, and the rest is
+the request. That varied from 0.07 to 4.6 s with the host's load, so these runs cannot say how much slower an engine's
+first request is than its next. Nothing sends a standby a request ahead of time. vLLM's deaths take longer than
+llama.cpp's by about the 0.2 s for which the agent [waits for lingering workers](bugs/dead_replica_is_listed_while_workers_linger.md).
+
+The first version of the benchmark timed the start with no standby just after it had killed a server. So it counted the
+pause after a failure, and made llama.cpp look 7 to 20 times slower to start than it is.

@@ -31,6 +31,7 @@ LONGEST = [
         "system/kubernetes/test_chart_upgrade.py",
         "system/faults/test_warm_starts.py",
         "system/faults/test_reloads.py",
+        "system/faults/test_standbys.py",
         "system/manual/test_routine_runbooks.py",
         "system/catalog/test_outdated_catalogs.py",
         "system/manual/test_recovery_runbooks.py",
