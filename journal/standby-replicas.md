@@ -56,7 +56,7 @@ A standby in the backup may be serving, and one that was made since has no recor
 | **The agent's word, and a drain** | Each change of role has a stamp, which the agent keeps with the server's notes. The later stamp wins. Whatever is then still a standby drains once more, from when its machine is heard |
 
 That costs a drain period after each restore, in which the standbys' GPUs do not count as free. An agent of 0.8.0 drops
-the limit from the settings that it keeps, so a restore during an upgrade may set it back to 0.
+the limit from the settings that it keeps, so a restore during an upgrade may lose a change of it since the backup.
 
 ## Checks
 

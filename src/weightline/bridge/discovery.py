@@ -13,6 +13,7 @@ from weightline.common.threads import in_thread
 
 RETRY_S = 1.0
 _FILE_START = b'{"endpoints":['
+_AMBIGUOUS = "a-deployment-has-this-teams-name"
 _RETRY = {
     # Traefik repeats a request that it could not send. The tries outlast a restart of the bridge.
     "attempts": 40,
@@ -54,12 +55,16 @@ def prometheus(directory: Directory) -> object:
 def traefik(directory: Directory) -> object:
     routers, services = {}, {}
     middlewares: dict[str, object] = {"weightline-retry": {"retry": _RETRY}}
-    for name, replicas in directory.routes().items():
+    for name, replicas in (listed := directory.routes()).items():
         middlewares[strip := f"{name}-strip"] = {"stripPrefix": {"prefixes": [f"/{name}"]}}
         rule = f"PathPrefix(`/{name}/`)"
         routers[name] = {"rule": rule, "service": name, "middlewares": [strip, "weightline-retry"]}
         servers = [{"url": f"http://{replica.endpoint}"} for replica in replicas]
         services[name] = {"loadBalancer": {"servers": servers, "serversTransport": "weightline"}}
+        if "/" in name and name.partition("/")[0] in listed:
+            # Its path is also one of the deployment that has the team's name, whose requests it must not see.
+            routers[name]["service"] = _AMBIGUOUS
+            services[_AMBIGUOUS] = {"loadBalancer": {"servers": [], "serversTransport": "weightline"}}
     # A kept connection to a machine that has vanished would hang, where a new one fails in a second.
     transports = {"weightline": {"maxIdleConnsPerHost": -1, "forwardingTimeouts": {"dialTimeout": "1s"}}}
     # Traefik refuses an empty table, and would keep the routes that it had.

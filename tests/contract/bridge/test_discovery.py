@@ -66,3 +66,11 @@ def test_prometheus_is_given_the_port_of_metrics_and_never_the_bridge():
     directory.take_replicas({"chat": [Replica("a", "m:1", "m0", "[::1]:1", 2)]})
     labels = {"deployment": "chat", "version": "m:1", "machine": "m0"}
     assert discovery.prometheus(directory) == [{"targets": ["[::1]:2"], "labels": labels}]
+
+
+def test_a_path_that_two_deployments_could_mean_reaches_neither():
+    names = ("search", "search/v1", "ads/v1")
+    http = discovery.traefik(directory_of({name: ["127.0.0.1:1"] for name in names}))["http"]
+    reached = {name: http["services"][http["routers"][name]["service"]] for name in names}
+    assert [name for name in names if not reached[name]["loadBalancer"]["servers"]] == ["search/v1"]
+    assert http["services"]["search/v1"]["loadBalancer"]["servers"]
