@@ -42,3 +42,5 @@ With one check, a cold start still read the whole copy after its fetch. Trusting
 [Performance](../docs/reference/performance.md#large-models) has both changes beside 0.8.0. The second start shows the carried check by itself: 3.6 s in place of 5.3 s, which is one read of 1.7 s. A cold start went from 8.9 s to 5.5 s, which is two such reads, so reading back saves the other. It was not timed alone.
 
 In single runs of four machines that relayed 400 MB to a direct runtime on ext4, each agent read its disk 1.00 to 1.02 times: in a plain burst, when the start came halfway through a warming, onto full disks, and for a delta. So the peers were served from memory.
+
+Once a file could have several checks, two seeds of the simulation of warm starts launched on one whose file had since become resident and lost its pages. The bytes were right, but the checker gives such a file no grace. A file that is marked to be read again now carries nothing.

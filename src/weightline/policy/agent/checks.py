@@ -79,10 +79,10 @@ class Checks:
     def for_hold(
         self, hold: Hold, files: Collection[HeldFile], from_disk: bool, now: float
     ) -> dict[HeldFile, Check]:
-        """The latest that it can carry of each of these files."""
+        """The latest that it can carry of each of these files, unless that is marked to be read again."""
         usable = (c for c in self._checks if now <= c.good_until and c.from_disk in (from_disk, None))
         latest = {check.file: check for check in usable if check.counts_for(hold)}
-        return {file: latest[file] for file in files if file in latest}
+        return {file: latest[file] for file in files if file in latest and file.read_at > -inf}
 
     def settle(
         self, checks: Collection[Check], carried: Collection[Check], began_at: float, now: float
