@@ -253,11 +253,7 @@ class Fleet:
 
     def short_of_idle_gpus(self, gpus: int) -> Mask:
         """The machines with standbys that leave fewer GPUs than that."""
-        return (
-            sum([mask for count, mask in self._by_idle_gpus.items() if count < gpus])
-            if self.with_standbys
-            else 0
-        )
+        return sum([mask for count, mask in self._by_idle_gpus.items() if count < gpus])
 
     def emptiest(self, candidates: Mask) -> Mask:
         return next((found for level in reversed(self.by_free_gpus) if (found := level & candidates)), 0)

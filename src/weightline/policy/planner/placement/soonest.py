@@ -53,7 +53,11 @@ class SoonestReady:
         """Chooses among candidates that all have enough free GPUs. There must be at least one."""
         idle, fetch_s = self._fleet.idle, self._index.rates.fetch_s(version)
         best, least, untolled = [], (math.inf, 0.0), version.holders | version.incoming | version.with_base
-        dear = self._fleet.short_of_idle_gpus(gpus) if self._index.spares_standbys else 0
+        dear = (
+            self._fleet.short_of_idle_gpus(gpus)
+            if self._fleet.with_standbys and self._index.spares_standbys
+            else 0
+        )
         for seconds, machines, why in self._groups(version, candidates, fetch_s, now):
             cost_s = seconds + (0 if machines & untolled else FETCH_TOLL * fetch_s)
             for host in (

@@ -93,7 +93,7 @@ class StandingBy:
 
     def has_one_on(self, machine: str, gpus: Collection[int]) -> bool:
         standbys = self._fleet.by_name[machine].standbys if self._fleet.with_standbys and gpus else ()
-        return any(gpu in each.gpus for each in standbys for gpu in gpus)
+        return bool(standbys) and any(gpu in each.gpus for each in standbys for gpu in gpus)
 
     def looseness(self, standby: Start) -> int:
         """The free GPUs on its machines. Activating the tightest first lets the emptier machines empty."""
