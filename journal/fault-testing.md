@@ -274,6 +274,17 @@ We kept running the original form too. All these runs have 15 loops a core on 11
 - **Without priority the product fails.** In the last run a restarted controller answered no call for 70 s and kept the catalog closed. We suspect that callers who
   timed out and came back took all its time in handshakes. No run gave a wrong answer.
 
+For 0.9.0, seed 8 ran for 90 s with six machines on four shared cores, with `--busy 15 --nice 5`. One run each, and **all three fail.**
+
+| Source | Longest wait of a client | Reopenings | Longest crawl | Violations |
+|---|---|---|---|---|
+| 0.9.0 with no bytecode, beside other tests, by mistake | 38.7 s | 33.2 s | 15.5 s | `no_answer` x2, `slow_return` x2, `slow_fetch` |
+| 0.9.0 | 21.9 s | 17.9 and 13.0 s | 21.1 s | `slow_return` x2, `slow_fetch` x5 |
+| 0.8.0, with its own suite | 22.3 s | 18.2 and 12.2 s | 14.8 s | `slow_return`, `last_copy_lost` |
+
+So the slow return is no regression. A controller uses 0.15 s of processor time before it raises its priority, which is about 7 s on its fiftieth of a core.
+Agents keep that share. Whether their fetches stall longer than in 0.8.0 is not known. No run offered a silent machine's servers.
+
 Judging a record that is still being written reports `running_without_server` for its last seconds, because the files are read at different times.
 
 ### Separate machines
