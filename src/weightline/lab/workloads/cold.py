@@ -3,11 +3,12 @@
 from dataclasses import dataclass
 from random import Random
 
-from weightline.lab.workloads.fleet import Fleet, SlowMachine
+from weightline.lab.workloads.fleet import ORIGIN, Fleet, SlowMachine
 from weightline.lab.workloads.model import Event, FaultEvent, Model, Preload, StartEvent, Values, Workload
 from weightline.lab.workloads.parts import fill_disks, make_model, old_models, popularity
 
 _GPUS = 8
+_NOTICED_S = 5.0
 _HOLD_FLOORS = 20
 """No replica may end while another waits, or the later ones would find warm machines."""
 
@@ -37,6 +38,8 @@ class ColdBurst:
     uplink_links: int | None = None
     steady_per_s: float = 0.0
     far_origin: bool = False
+    origin_away: bool = False
+    """It is cut off shortly before the first start, and a mirror stays."""
     values: Values = "random"
     disk_size: float = 1.25
     """In newcomers. A real disk holds dozens, but the lab keeps every machine's in one host's memory."""
@@ -85,6 +88,8 @@ class ColdBurst:
             targets = [f"machine:{index}" for index in self._some_machines(self.killed_share, rng)]
             for target in (*targets, "catalog:leader"):
                 events.append(FaultEvent(round(begin_s + floor_s / 2, 3), "kill", target, round(until_s, 3)))
+        if self.origin_away:
+            events.append(FaultEvent(begin_s - _NOTICED_S, "cut", ORIGIN, round(_HOLD_FLOORS * floor_s, 3)))
         events.sort(key=lambda event: event.at_s)
         return Workload(name, fleet, (*others, *models), tuple(events), round(begin_s, 3), preload=preload)
 
@@ -126,6 +131,7 @@ class ColdBurst:
             disk_bytes_per_s=self.disk_over_link * link,
             page_cache_bytes=int(self.memory_size * self.model_bytes),
             far_origin=self.far_origin,
+            mirror=self.origin_away,
             rack_bytes_per_s=self.uplink_links * link if self.uplink_links else None,
             slow=tuple(SlowMachine(index, link / 4) for index in self._some_machines(self.slow_share, rng)),
         )

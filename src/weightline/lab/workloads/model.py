@@ -49,7 +49,8 @@ class Model(Data):
     """One version in a workload."""
 
     version: str
-    gpus: Count
+    gpus: Index
+    """Only an adapter may need none."""
     files: Annotated[tuple[ModelFile, ...], Meta(min_length=1)]
     warm: Index | None = None
     """As `publish --warm`."""
@@ -61,6 +62,8 @@ class Model(Data):
 
     def __post_init__(self) -> None:
         ranks = {file.rank for file in self.files} - {None}
+        if not (self.gpus or self.adapter_of):
+            raise ValueError(f"{self.version} is no adapter, so it needs at least 1 of `gpus`")
         if self.machines > MAX_MEMBERS:
             raise ValueError(f"{self.version} has more `machines` than the limit of {MAX_MEMBERS}")
         if ranks and (self.machines == 1 or ranks != set(range(self.machines))):

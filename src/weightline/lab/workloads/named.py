@@ -8,7 +8,7 @@ from weightline.lab.workloads.cold import ColdBurst
 from weightline.lab.workloads.groups import GroupBurst
 from weightline.lab.workloads.mixed import MixedTraffic
 from weightline.lab.workloads.model import Workload
-from weightline.lab.workloads.sites import SitesBurst, SitesTraffic
+from weightline.lab.workloads.sites import ReleaseStream, SitesBurst, SitesTraffic
 from weightline.records.reasons import Code, WeightlineError
 
 _AT_ONCE = (0.0, 1.0)
@@ -79,7 +79,7 @@ _PARTS = GroupBurst(
     busy_share=96 / 104,
 )
 
-RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
+RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic | ReleaseStream] = {
     "standard-burst": ColdBurst("300 replicas of 128 MiB at once, on 330 machines"),
     "bf16-burst": ColdBurst("the standard burst, of BF16 weights", values="bf16"),
     "ramp": ColdBurst("the standard burst, arriving over 120 s", over_s=120.0),
@@ -148,6 +148,9 @@ RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
     ),
     "deep-disks-large": replace(
         _DEEP, about="the same with a version of 40% of the disk", disk_size=2.5, sole_size=0.09
+    ),
+    "deep-disks-origin-away": replace(
+        _DEEP, about="deep-disks with the origin cut off, and a mirror up", origin_away=True
     ),
     "mixed-lab": _LAB,
     "capped-disks": replace(
@@ -221,6 +224,9 @@ RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic] = {
         disk_bytes=3_800 * 10**9,
         origin_evidence="look",
     ),
+    "release-stream": ReleaseStream(
+        "30 releases that each change 1%, to 4 uneven sites with small disks, cuts and other starts"
+    ),
     "sites-mixed": SitesTraffic("mixed-lab over 4 uneven sites with tastes of their own", _LAB),
     "anywhere-lab": SitesTraffic(
         "the same with GPUs 90% busy, where every start may run in any site",
@@ -247,7 +253,7 @@ def generate(
             Code.BAD_REQUEST, f"no workload is named {name!r}; there are {', '.join(RECIPES)}"
         )
     if sites is not None:
-        if not isinstance(recipe, SitesBurst | SitesTraffic):
+        if not isinstance(recipe, SitesBurst | SitesTraffic | ReleaseStream):
             raise WeightlineError(Code.BAD_REQUEST, f"{name} is for one cluster, so it has no --sites")
         recipe = replace(recipe, sites=sites, machines=recipe.machines * sites // recipe.sites)
     if machines is not None:

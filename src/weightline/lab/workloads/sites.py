@@ -10,7 +10,17 @@ from msgspec.structs import replace
 
 from weightline.lab.workloads.fleet import ORIGIN, Fleet, OriginEvidence, RoundTrip, Site
 from weightline.lab.workloads.mixed import MixedTraffic
-from weightline.lab.workloads.model import Event, FaultEvent, Model, Preload, StartEvent, Values, Workload
+from weightline.lab.workloads.model import (
+    Event,
+    FaultEvent,
+    Model,
+    Preload,
+    PublishEvent,
+    StartEvent,
+    UpdateEvent,
+    Values,
+    Workload,
+)
 from weightline.lab.workloads.parts import fill_disks, make_model, old_models, popularity
 
 _GPUS = 8
@@ -179,3 +189,54 @@ class SitesTraffic:
             return replace(event, site=site.name)
 
         return replace(whole, fleet=fleet, events=tuple(map(placed, whole.events)))
+
+
+@dataclasses.dataclass(frozen=True)
+class ReleaseStream:
+    """Every site's replicas follow one model's releases. Their updates have the site's name for a label."""
+
+    about: str
+    sites: int = 4
+    machines: int = 16
+    releases: int = 30
+    apart_s: float = 6.0
+    model_bytes: int = 40 * 10**6
+    changed: float = 0.01
+
+    def generate(self, name: str, rng: Random) -> Workload:
+        size, link = self.model_bytes, self.model_bytes
+        sites, round_trips = uneven_sites(self.sites, self.machines, link, (link / 20, link / 4), rng)
+        fleet = Fleet(
+            gpus=_GPUS,
+            disk_bytes=int(2.8 * size),
+            origin_bytes_per_s=2 * link,
+            sites=sites,
+            flow_bytes_per_s=link / 40,
+            round_trips=round_trips,
+            controllers=1,
+        )
+        chain, others = [make_model("hot:0", size, 1, rng, 0)], old_models(20, size / 40, size / 10, rng)
+        weights, until_s = popularity(len(others)), _QUIET_S + self.releases * self.apart_s
+        beside = fill_disks(range(fleet.machines), fleet.disk_bytes - int(1.03 * size), others, weights, rng)
+        preload = tuple(replace(disk, versions=(*disk.versions, "hot:0")) for disk in beside)
+        events: list[Event] = [
+            StartEvent(0.0, "hot:0", s.machines, until_s, site=s.name, label=f"in-{s.name}") for s in sites
+        ]
+        for number in range(1, self.releases + 1):
+            files = tuple(
+                replace(f, content=rng.getrandbits(48), base=f.content, changed=self.changed)
+                for f in chain[-1].files
+            )
+            chain.append(replace(chain[-1], version=(version := f"hot:{number}"), files=files))
+            at_s, (other,) = _QUIET_S + (number - 1) * self.apart_s, rng.choices(others, weights)
+            events.append(PublishEvent(at_s, version))
+            events += (
+                UpdateEvent(at_s + 2, f"in-{s.name}", version, site=s.name, label=s.name) for s in sites
+            )
+            events.append(
+                StartEvent(at_s, other.version, 1, 1.0, site=rng.choice(sites).name, label="steady")
+            )
+            if number % 10 == 5:
+                events.append(FaultEvent(at_s + 5, "cut", f"site:{rng.choice(sites[1:] or sites).name}", 2.0))
+        events.sort(key=lambda event: event.at_s)
+        return Workload(name, fleet, (*others, *chain), tuple(events), _QUIET_S, preload=preload)
