@@ -1,6 +1,7 @@
 """The rules of custody, as stories of a leader and its agents."""
 
 from collections.abc import Iterator
+from functools import partial
 from math import inf
 
 import pytest
@@ -110,6 +111,24 @@ def test_custody_does_not_go_to_a_machine_that_is_making_room(which):
     cluster.submit(commands.SetDuty((custodians[0],), Duty.DRAINING))
     cluster.run(3)
     assert appointed - {*custodians} == {*others}
+
+
+@pytest.mark.parametrize("holders", [2, 3])
+def test_with_the_origin_away_victims_go_whose_slow_reads_never_count_at_the_same_time(holders):
+    cluster = holding(holders)
+    cluster.cache("other:1", *cluster.nodes)
+    cluster.origin_is_away = True
+
+    def ended_reads(agent, ends_at: dict[int, float]) -> list:
+        """A whole copy takes 15 s, which is longer than its read counts."""
+        for job in agent.state.custodian._reading:
+            ends_at.setdefault(job, cluster.now + 15)
+        chores = zip(agent.inspections, type(agent).read_chores(agent), strict=True)
+        return [chore for job, chore in chores if cluster.now >= ends_at.get(job, 0)]
+
+    for node in cluster.nodes.values():
+        node.agent.read_chores = partial(ended_reads, node.agent, {})
+    assert runs(cluster, "huge:1", "m0", within_s=60)
 
 
 @pytest.mark.parametrize(("size", "at_once"), [(MB, 5), (150 * MB, 1)])

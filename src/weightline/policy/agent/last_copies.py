@@ -44,6 +44,8 @@ class _Wait:
     looked: bool = False
     proved: bool = False
     """A look renews that only while the origin is being asked about another victim of the same eviction."""
+    was_marked: bool = False
+    """A custodian's read marks it only briefly, and one custodian reads large victims one after another."""
 
 
 @dataclass(slots=True)
@@ -131,7 +133,7 @@ class LastCopies:
         else:
             check.news, check.answered_at = news, now
             if wait := self._waits.get(news.version):
-                wait.looked = check.confirmed
+                wait.looked, wait.was_marked = check.confirmed, wait.was_marked and not news.lost
                 wait.proved = (wait.proved and not news.lost) or (check.confirmed and check.is_proof)
             if news.lost:
                 self.found_lost(news.lost, now)
@@ -193,8 +195,9 @@ class LastCopies:
         return self._takes_only_a_look(version, now)
 
     def may_be_refused(self, versions: Iterable[str], now: float) -> bool:
-        """Whether any of them rests on the origin, which has not confirmed it since the wait began."""
-        return not all(self.may_go(version, now) or self._has_passed(version) for version in versions)
+        """Whether neither the origin nor a custodian has confirmed one of them since its wait began."""
+        marked = {version for version, wait in self._waits.items() if wait.was_marked}
+        return not all(self.may_go(v, now) or self._has_passed(v) or v in marked for v in versions)
 
     def late(self, now: float) -> list[str]:
         return [version for version, check in self._checks.items() if check.is_late(now)]
@@ -259,6 +262,8 @@ class LastCopies:
         waiting = [version for version in doubtful if not self.may_go(version, now, alone)]
         if waiting:
             self._renewed.update(self._waits.keys() & doubtful.keys(), waiting)
+        for version in self._waits.keys() & doubtful.keys():
+            self._waits[version].was_marked |= self._leases.is_evictable(version, now)
         out = sum(now < c.asked_at + OVERDUE_S and c.answered_at == inf for c in self._checks.values())
         unanswered = [v for v in waiting if not (v in self._checks and self._checks[v].confirmed)]
         unanswered = [v for v in unanswered if v in self._checks or v not in self._waits][:2]
