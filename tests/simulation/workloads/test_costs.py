@@ -113,3 +113,8 @@ def test_custody_does_not_go_round_among_machines_that_all_need_room(seed):
 def test_a_burst_onto_last_copies_takes_the_origins_time_to_hash_them_and_one_fetch():
     summary = simulate(generate("sole-victims", 5), OURS).summary
     assert 16 / 4 + 0.88 < summary.wait_p99_s / summary.floor_s < 16 / 4 + 1.1
+
+
+def test_two_machines_do_not_keep_leaving_each_other_a_last_copy():
+    summary = simulate(generate("sites-burst", 8301), OURS, 8301).summary
+    assert max(each.wait_p99_s / each.floor_s for each in summary.labels.values()) < 1.5

@@ -116,6 +116,8 @@ class LastCopies:
         self._waits: dict[str, _Wait] = {}
         self._renewed: set[str] = set()
         """Those of `_waits` that have been asked for since the last `settle`."""
+        self._found_last: dict[str, float] = {}
+        """When each victim was last seen to have no other custodian."""
         self._lost_files: dict[str, float] = {}
         """By SHA-256: when the origin was found to lack it."""
 
@@ -163,9 +165,11 @@ class LastCopies:
 
     def expire(self, now: float) -> None:
         self._checks = {version: check for version, check in self._checks.items() if now < check.lapses_at}
-        self._lost_files = {
-            file: at for file, at in self._lost_files.items() if now < at + REMEMBER_TROUBLE_S
-        }
+        self._found_last |= {version: now for version in self._waits if self._leases.is_last(version)}
+        self._found_last, self._lost_files = (
+            {name: at for name, at in each.items() if now < at + REMEMBER_TROUBLE_S}
+            for each in (self._found_last, self._lost_files)
+        )
 
     def lost(self) -> tuple[str, ...]:
         return tuple(version for version, check in self._checks.items() if check.lost)
@@ -242,9 +246,9 @@ class LastCopies:
                 return 0 if is_old or ahead else 1, 0.0
             if check and check.confirmed and check.is_proof:
                 return 1, 0.0
-            # The leader's answer to a request must not make it withdraw that, or the two would go in circles.
-            is_asked = wait is not None and version not in self._leases.orders.last
-            return 2 if is_asked or self._leases.has_other_custodian(version) else 4, 0.0
+            # The leader's answers may make it withdraw a request only once, or machines would go in circles.
+            is_shared = wait is not None or self._leases.has_other_custodian(version)
+            return 2 if is_shared and version not in self._found_last else 4, 0.0
 
         def place(copy: Copy) -> tuple[int, float]:
             """A warmed copy follows all but those whose check has failed or crawls."""

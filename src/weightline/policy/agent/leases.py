@@ -64,6 +64,9 @@ class Leases:
         """Whether it can go with no read."""
         return self.is_evictable(version, now) or self.is_thin(version, now)
 
+    def is_last(self, version: str) -> bool:
+        return version in self._last
+
     def has_other_custodian(self, version: str) -> bool:
         return self.awaits_leader(version) and version not in self._last
 
