@@ -162,6 +162,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [proof-before-a-purge](proof-before-a-purge.md) | What must be shown before files go for good | |
 | [witnesses-of-a-name](witnesses-of-a-name.md) | A name that the catalog and the origin have both lost | |
 | [awaited_read_leaves_the_link_idle](bugs/awaited_read_leaves_the_link_idle.md) | A read that a start waited for began on one connection |
+| [machines_left_each_other_a_last_copy_in_turn](bugs/machines_left_each_other_a_last_copy_in_turn.md) | Two machines left each other a last copy, in turn and without end |
 | [old_releases_cross_the_link_whole](bugs/old_releases_cross_the_link_whole.md) | Each old release crossed a site's link whole before it was evicted |
 | [passes-without-a-record](passes-without-a-record.md) | Ending the pass of a token that nobody knows | Passes [now last minutes](bugs/pass_outlives_a_revocation.md) |
 | [publishing-among-many-sites](publishing-among-many-sites.md) | Short looks at the origin, and shared writes of the register | |
@@ -1058,6 +1059,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [slow_daemon_leaves_a_dead_server_listed](bugs/slow_daemon_leaves_a_dead_server_listed.md) | A dead server stayed listed while its daemon was slow |
 | [slow_freeing_passes_the_cap](bugs/slow_freeing_passes_the_cap.md) | The disk cap was passed, or counted wrongly |
 | [slow_holder_never_vouches](bugs/slow_holder_never_vouches.md) | A holder whose disk read under 100 MB/s could never vouch |
+| [slow_link_was_forgotten](bugs/slow_link_was_forgotten.md) | A slow link was forgotten once its fetch had ended |
 | [slow_origin_gives_no_byte](bugs/slow_origin_gives_no_byte.md) | A slow origin gave no byte |
 | [slow_origin_never_proves_a_copy](bugs/slow_origin_never_proves_a_copy.md) | The origin's proof never ended below 1.1 MB/s |
 | [slow_publishers_sound_copy_ranks_last](bugs/slow_publishers_sound_copy_ranks_last.md) | A new version's first start failed on a rotten file, beside a sound one |
@@ -1079,6 +1081,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [source_token_goes_with_the_origins_keys](bugs/source_token_goes_with_the_origins_keys.md) | A source's session token was sent with the origin's keys |
 | [source_url_with_a_lost_part](bugs/source_url_with_a_lost_part.md) | A source's URL that had lost a part meant another source |
 | [source_variables_break_the_origin](bugs/source_variables_break_the_origin.md) | The variables for a source also applied to the origin |
+| [spares_took_a_bursts_marks_away](bugs/spares_took_a_bursts_marks_away.md) | A burst's spare receivers took its marks away |
 | [spent_body_key_gives_up_nothing](bugs/spent_body_key_gives_up_nothing.md) | A deployment's write whose own key is spent gives up no other call |
 | [split_catalog_drops_later_writes](bugs/split_catalog_drops_later_writes.md) | Controllers that `accept-loss` left out went on acknowledging writes |
 | [split_ggufs_complete_each_other](bugs/split_ggufs_complete_each_other.md) | A part of one split GGUF stood in for that of another |
@@ -1105,6 +1108,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [start_stays_where_the_origin_is_refused](bugs/start_stays_where_the_origin_is_refused.md) | Starts waited and failed on the one machine that could not read the origin |
 | [start_times_out_while_holders_read](bugs/start_times_out_while_holders_read.md) | A start timed out while holders read the copy that it had to evict |
 | [start_waits_for_ever_on_a_refused_file](bugs/start_waits_for_ever_on_a_refused_file.md) | A start waited for ever while the proof of a last copy kept failing |
+| [starts_changed_places_among_head_starts](bugs/starts_changed_places_among_head_starts.md) | Starts changed places among machines that all lacked room |
 | [starts_of_two_sites_share_an_id](bugs/starts_of_two_sites_share_an_id.md) | Starts in different sites got the same id |
 | [starved_controller_misses_many_silent_machines](bugs/starved_controller_misses_many_silent_machines.md) | A starved controller was slow to notice four or more silent machines |
 | [starved_controller_offers_dead_servers](bugs/starved_controller_offers_dead_servers.md) | A starved controller offered a dead machine's servers |
@@ -1180,6 +1184,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [two_restores_both_succeed](bugs/two_restores_both_succeed.md) | Two restores at once both reported success |
 | [two_restores_double_anywhere_replicas](bugs/two_restores_double_anywhere_replicas.md) | After restores of both sites in turn, a retry ran replicas twice |
 | [two_rolls_evict_each_other](bugs/two_rolls_evict_each_other.md) | Two rolls evicted each other's copies without end |
+| [two_slow_victims_never_passed_together](bugs/two_slow_victims_never_passed_together.md) | Two slow victims never passed together |
 | [two_warms_evict_each_other](bugs/two_warms_evict_each_other.md) | Two `warm` requests that could not be met evicted each other without end |
 | [two_winners_wait_for_each_other](bugs/two_winners_wait_for_each_other.md) | Two winners waited for each other on idle GPUs |
 | [two_writes_give_up_nothing](bugs/two_writes_give_up_nothing.md) | A refused call for many machines did not use up its key |

@@ -48,7 +48,11 @@ It is back, but is asked only in place of a download or an absent origin, so tha
 begins at the request gets under 4.25. Only work ahead helps. Keeping a read is the bug that was removed, and evicting ahead would empty a disk that holds one version, or take 42% of a disk
 of 3.8 TB for a version of 1.6 TB. Neither was done. Letting the checks for warming give way was tried and taken back: warming and a start then asked about one victim in turn, without end.
 
-At the own origin with no mirror, whose hashing the lab caps at its rate of sending, the same bound holds. That run took 9.4 to 9.6 floors, and the excess over the bound was not traced.
+At the own origin with no mirror, whose hashing the lab caps at its rate of sending, the same holds. The last machine must also still fetch, so the true bound is 4.9. That run first took 9.4 to 9.6 floors,
+and takes 5.4 to 5.5 since [its excess was traced](where-the-time-goes.md#the-trace).
+
+The tables above flattered the own origin. The simulator now has it hash only as fast as it sends, as the lab does, and charges 2 ms of its time for each look.
+It still does not let a relay whose head start has run out hold up the machines beneath it.
 
 ## At full size, and live
 
@@ -73,13 +77,28 @@ At the own origin with no mirror, whose hashing the lab caps at its rate of send
 - **Warming first kept the whole reserve free** on top of the marked copies. That cut its bytes by 42% and raised the mean wait of lone starts from 3.54 to 3.60 s. It now keeps only the part that must be free, and both figures are as before.
 - **Old last copies at first went only in the refill.** Starts then took popular marked copies while dead ones stayed, and the mean wait on small disks rose from 2.69 s in 0.8.0 to 3.11.
   Starts now take them first too where the reserve does not hold the largest version, and turn to other victims if the check is late. That gives 2.89 s, so the reserve still costs disks of 500 GB about 7%.
-  Doing so on large disks as well raised the wait of lone starts from 3.54 to 3.63 s.
+  Doing so on large disks as well raised the wait of lone starts from 3.54 to 3.63 s. Those figures were of one seed, and [twelve say otherwise](#whether-idle-last-copies-go-first).
 - **The refill took the newest release** of a stream when the older copies were a base, so the next release came whole. It now spares the copy that was used last.
   It also spares one of over half the disk, whose hit is worth more than a head start.
 - **A proof that waits.** Of several victims, the first proof lapses while the others are made, and making it again would double the reads. A look renews it meanwhile.
   At first it also did so while only the leader was awaited, and the simulation of losses found an eviction 23 s after its read. That case now makes a new proof.
 - **Two circles** showed in the tests. Victims whose renewals were late took turns at leaving the plan, so that all had never passed at once. And a machine stopped pressing as soon as the leader
   answered it. A victim that has passed now keeps its place, and a wait that has gone badly stays so.
+
+## Whether idle last copies go first
+
+These are simulated mean waits in seconds, over twelve seeds of 40 machines with lone starts. Single seeds differ from 0.8.0 by up to 12% either way, so the cost of 7 to 11% that we had reported was noise.
+
+| | 300 GB, 60 models | 500 GB, 60 models | 1 TB, 300 models | 2 TB, 1,500 models |
+|---|---|---|---|---|
+| 0.8.0 | 4.37 | 3.51 | 7.80 | 9.86 |
+| **Chosen:** on small disks, a start takes a last copy first if it has been idle for an hour | 4.45 | 3.54 | 7.61 | 9.80 |
+| A start never does | | 3.69 | 7.73 | 9.80 |
+| The same, and the refill clears such copies until the latest version would fit again | | 3.73 | 7.73 | |
+| The same, up to a quarter of the disk | | 3.78 | 7.60 | |
+
+The strict order costs small disks 4%, and clearing ahead does not win that back. It also fails two of the planner's regression limits, and the test of this very exception, which 0.8.0 had too. So the exception stays.
+It does not touch promise 2.5, since such a copy needs the same evidence as any last copy.
 
 ## Costs
 

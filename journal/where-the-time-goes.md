@@ -71,12 +71,53 @@ With the evidence, half of `deep-disks`' fetches begin within 0.04 s, and a link
 
 The agents use 40% fewer cores, and every phase but the fetch is shorter. Machines now mostly wait, all together, so there is still hardly a tail.
 
+## The trace
+
+We had guessed that the reserve had not formed, or that relays' head starts ran out. Both were effects. Every agent then logged its orders, plans, questions and answers, and one run of each workload showed the cause.
+
+**The standard burst.** At 0 s nearly every copy was marked. By 0.2 s most marks had gone, since [the spare receivers had landed on the custodians](bugs/spares_took_a_bursts_marks_away.md).
+The machines asked for 3,700 looks at once. The origin answered about 45 a second, the rest timed out and were asked again, and 231 machines got their room only after 10 s.
+The nine copies that were read back were custody going round among machines that all evicted.
+
+**`sole-victims`.** The two spares added their victims to the origin's sixteen. When the first machine had its room, [all starts changed places](bugs/starts_changed_places_among_head_starts.md), and every hash began again.
+
+| Change | What it gained |
+|---|---|
+| Looks that wait together share their work | 250 looks at 60 of the same 240 files took 0.48 s instead of 1.9. With no file in common they took 1.4 s instead of 2.0 |
+| With that: spares only where room is ready, and no custody for a machine that is making room | On a busy host, 1.56 floors became 1.13, and 3,700 looks became 730. These were not timed apart |
+| A start takes marked copies before those that need a look | About 40 looks, on another seed. The wait was the same, and so was that of simulated mixed traffic |
+| A head start is not taken for room, and no spares on last copies | `sole-victims` went from 9.4 floors to 5.4 |
+| No refill for 2 s after a fetch | 1.185, 1.186, 1.185 against 1.202, 1.194, 1.189. **Not kept:** it is under 1%, comes from sharing one host, and broke five tests |
+
+## Now
+
+On quiet cores, with a new seed for each run. The times are of the median run, and 0.8.0's are from above.
+
+| `standard-burst` | 0.8.0 | `373eb0b3` | `41c1f640` |
+|---|---|---|---|
+| p99 in floors | 1.28, 1.20, 1.21 | 1.45, 1.39, 1.41 | **1.20, 1.19, 1.19** |
+| Fetch began: half, 90%, last | 0.8, 1.3, 1.5 | 0.4, 1.1, 2.5 | 0.7, 1.1, 1.4 |
+| Fetched | 23.3, 23.4, 23.5 | 28.5, 29.7, 30.2 | 23.0, 23.1, 23.2 |
+| Ready | 25.3, 26.0, 26.1 | 29.2, 30.1, 30.4 | 25.0, 25.5, 25.7 |
+| Waiting in mid-fetch, mean | 0.9 | 5.7 | 0.7 |
+| Cores of the agents; copies read back | 20.3; 2.4 | 12.2; 9.2 | 12.0; 0.7 |
+
+The last column did not take turns with 0.8.0. On another host, whose cores are faster but were shared with other work, three seeds gave 1.13, 1.12 and 1.15.
+
 ## What stands in the way
 
-- **`sole-victims` with one store** is worse than in 0.8.0. The version is nine times the reserve, so the origin must hash 16 victims and send one copy. The lab's origin does both at four links' rate,
-  which makes a bound of 17 / 4 = 4.25 floors. Release 0.8.0 had read half of the victims beforehand, and kept that evidence, which could lose a version.
-  The measured 9.4 is twice the bound. Links were idle for 57 s, and two fetches began only after 35 s.
-- **The standard burst** now waits 4 to 6 s in mid-fetch, and the cause has not been traced. The origin uses 0.7 of a core where it used none, so it answers many more checks. Our guess is that a relay
-  whose head start has run out holds up every machine beneath it, while its victims are checked. The simulator gives 1.03 on 22 machines, so it lacks this cost.
-  Another guess is that all machines are still filling their reserves, since they begin after 5 s and the burst after 11 s. Three runs that were to tell these apart, with no head start, no reserve
-  and a longer quiet spell, gave no figure: the hypervisor withheld too many cores, and they ran out of time.
+**The standard burst** misses 1.1 floors, which is 23.6 s, by 1.9 s. What is left is the cost of running 330 machines on 32 cores, as a profile of the whole run shows.
+
+| | Seconds | Why |
+|---|---|---|
+| The link | 21.5 | |
+| Until the last fetch begins | 1.2 | 30 core-seconds, or 90 ms a machine: 13 evictions, the fetch's threads and handshakes, and starting the mapper and the keeper |
+| The trees' depth | 0.3 | |
+| From the last byte to the last ready server | 2.3 | 40 core-seconds, or 130 ms a machine |
+
+The 300 servers alone, started by a bare loop on files in memory, take 1.0 s and 28 core-seconds. So this host's bound is about 21.5 + 0.3 + 1.0 s, or **1.06 floors with agents that cost nothing**,
+and 1.12 if the present work were spread perfectly over all cores. During the launches only 11 to 22 cores were busy, and the kernel's top entries were waits for a lock. We suspect the one lock on mounts, but have not shown that.
+A machine of its own pays only the 220 ms, which would make about 1.03 floors.
+
+**`sole-victims` with one store** takes 5.4 to 5.5 floors, against 4.7 in 0.8.0. We had put its bound at 4.25, which was wrong. The origin needs 4.0 floors to hash the sixteen victims, and the machine whose victim is last
+must then still fetch the nine tenths that did not fit. That makes **4.9 floors**, and the simulator now gives 4.93. Release 0.8.0 got below that only by keeping reads that it had made beforehand, which could lose a version.

@@ -61,6 +61,7 @@ def file_of(content, **more):
             },
             "24 MB, more than its disk holds",
         ),
+        ({"models": [A | {"gpus": 0}]}, "is no adapter"),
         ({"models": [A | {"files": [file_of(1, base=2)]}]}, "both `base` and `changed`"),
         (
             {"models": [A | {"files": [file_of(1, base=2, changed=0.1), file_of(2, base=1, changed=0.1)]}]},

@@ -1,5 +1,6 @@
 """The simulator charges Weightline for what its checks cost, and the rivals for none of it."""
 
+from dataclasses import replace as replace_fields
 from random import Random
 
 import pytest
@@ -9,7 +10,7 @@ from weightline.lab.baseline import Baseline
 from weightline.lab.simulator import simulate
 from weightline.lab.simulator.disk import Disk
 from weightline.lab.workloads.model import FaultEvent, Fleet, Preload, StartEvent, Workload
-from weightline.lab.workloads.named import generate
+from weightline.lab.workloads.named import RECIPES, generate
 from weightline.lab.workloads.parts import make_model
 from weightline.policy.agent.locks import LONGEST_DELAY_S
 from weightline.policy.planner import PlannerSettings
@@ -118,3 +119,10 @@ def test_a_burst_onto_last_copies_takes_the_origins_time_to_hash_them_and_one_fe
 def test_two_machines_do_not_keep_leaving_each_other_a_last_copy():
     summary = simulate(generate("sites-burst", 8301), OURS, 8301).summary
     assert max(each.wait_p99_s / each.floor_s for each in summary.labels.values()) < 1.5
+
+
+def test_a_stream_of_releases_costs_each_site_little_more_than_its_deltas():
+    stream = replace_fields(RECIPES["release-stream"], releases=8)
+    summary = simulate(stream.generate("stream", Random(1)), OURS).summary
+    assert not (summary.failed or summary.refused or summary.violations)
+    assert 0 < max(site.received_bytes for site in summary.sites.values()) < stream.model_bytes / 4

@@ -170,7 +170,7 @@ def test_an_attachment_waits_for_its_fetch_and_goes_to_the_replica_that_holds_it
         event(0, "attach", "b:1", of="base", hold_s=0, label="cold"),
         event(12, "attach", "c:1", of="base", hold_s=1, label="warm"),
     ]
-    models = [A, *(each | {"warm": 0, "adapter_of": "a:1"} for each in (B, C))]
+    models = [A, *(each | {"warm": 0, "adapter_of": "a:1", "gpus": 0} for each in (B, C))]
     preload = [{"machine": 0, "versions": ["a:1"]}, {"machine": 1, "versions": ["a:1", "c:1"]}]
     result = play(lone_fleet(2), models, events, preload=preload)
     cold, warm = result["labels"]["cold"], result["labels"]["warm"]
