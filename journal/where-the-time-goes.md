@@ -104,6 +104,19 @@ On quiet cores, with a new seed for each run. The times are of the median run, a
 
 The last column did not take turns with 0.8.0. On another host, whose cores are faster but were shared with other work, three seeds gave 1.13, 1.12 and 1.15.
 
+The small workloads ran side by side on quiet cores, after those changes.
+
+| Workload | p99 in floors |
+|---|---|
+| `sole-victims`; with `--mirror` | 5.54, 5.42, 5.45; 1.10, 1.09, 1.10 |
+| `deep-disks`; `deep-disks-in-a-row`; `deep-disks-origin-away` | 1.08; 1.09, 1.08; 1.14, 1.13 |
+| `deep-disks-large` | 5.21, 5.15 |
+| `sites-burst`, seeds 8301 to 8303 and 8401 to 8403 | 1.75, 1.19, 1.14; 1.45, 1.13, 1.13 |
+| The first three of those again, while other runs' set-ups kept half of the cores busy | 1.81, 1.19, 1.80 |
+
+Nine further runs of the deep disks gave no figure, since filling four such fleets at once outlasted their time limit.
+One run of `release-stream` on a busy host brought 17 MB into each site for thirty releases of 40 MB, counting control traffic. No update waited over 4.1 s.
+
 ## What stands in the way
 
 **The standard burst** misses 1.1 floors, which is 23.6 s, by 1.9 s. What is left is the cost of running 330 machines on 32 cores, as a profile of the whole run shows.
@@ -121,3 +134,5 @@ A machine of its own pays only the 220 ms, which would make about 1.03 floors.
 
 **`sole-victims` with one store** takes 5.4 to 5.5 floors, against 4.7 in 0.8.0. We had put its bound at 4.25, which was wrong. The origin needs 4.0 floors to hash the sixteen victims, and the machine whose victim is last
 must then still fetch the nine tenths that did not fit. That makes **4.9 floors**, and the simulator now gives 4.93. Release 0.8.0 got below that only by keeping reads that it had made beforehand, which could lose a version.
+
+**`sites-burst`** meets 1.15 on half of the seeds. In the worst, five sites of different rates ended together, at 38 s, as if they had all waited for one. That has not been traced.

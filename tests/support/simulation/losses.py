@@ -21,6 +21,7 @@ from weightline.origin.evidence import Evidence
 from weightline.origin.stores import Stores
 from weightline.policy.agent import events, layout
 from weightline.policy.agent.leases import RECENT_S
+from weightline.policy.agent.store import Condition
 from weightline.policy.state import Transition
 from weightline.protocol.messages import Answer, VerifyCopies
 from weightline.records import commands
@@ -381,6 +382,10 @@ class World(Cluster):
         self.origin_is_away = self.catalog_is_away = False
         for node in self.nodes.values():
             node.is_hung, node.cut_at = False, inf
+        for name, node in self.nodes.items():
+            # An agent refuses to verify until it has taken stock.
+            while node.agent.state.store.condition is Condition.SURVEYING and self.work(name):
+                pass
             node.agent.tell(events.VerifyAsked(0, None))
         self.submit(commands.SetDuty(tuple(self.nodes), Duty.ACTIVE))
         for name, version in list(self.state.versions.items()):
