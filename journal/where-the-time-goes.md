@@ -112,7 +112,7 @@ The small workloads ran side by side on quiet cores, after those changes.
 | `deep-disks`; `deep-disks-in-a-row`; `deep-disks-origin-away` | 1.08; 1.09, 1.08; 1.14, 1.13 |
 | `deep-disks-large` | 5.21, 5.15 |
 | `sites-burst`, seeds 8301 to 8303 and 8401 to 8403 | 1.75, 1.19, 1.14; 1.45, 1.13, 1.13 |
-| The first three of those again, while other runs' set-ups kept half of the cores busy | 1.81, 1.19, 1.80 |
+| The first three of those before [a circle was ended](bugs/machines_left_each_other_a_last_copy_in_turn.md), while other runs' set-ups kept half of the cores busy | 1.81, 1.19, 1.80 |
 
 Nine further runs of the deep disks gave no figure, since filling four such fleets at once outlasted their time limit.
 One run of `release-stream` on a busy host brought 17 MB into each site for thirty releases of 40 MB, counting control traffic. No update waited over 4.1 s.
