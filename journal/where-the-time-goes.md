@@ -135,4 +135,7 @@ A machine of its own pays only the 220 ms, which would make about 1.03 floors.
 **`sole-victims` with one store** takes 5.4 to 5.5 floors, against 4.7 in 0.8.0. We had put its bound at 4.25, which was wrong. The origin needs 4.0 floors to hash the sixteen victims, and the machine whose victim is last
 must then still fetch the nine tenths that did not fit. That makes **4.9 floors**, and the simulator now gives 4.93. Release 0.8.0 got below that only by keeping reads that it had made beforehand, which could lose a version.
 
-**`sites-burst`** meets 1.15 on half of the seeds. In the worst, five sites of different rates ended together, at 38 s, as if they had all waited for one. That has not been traced.
+**`sites-burst`** meets 1.15 on half of the seeds. We traced the worst, 8301, on a busy host, where it took 1.65.
+The eight sites formed one chain, and the five slow ones were the fourth and all beneath it. One of that site's two entrances waited over 20 s for the origin to hash its victims.
+Its head start was 11 MB, or under 4 s, but it stayed an entrance until 7.7 s. A spare in the same site had four further victims hashed meanwhile.
+The next step is for a fetch to report that its head start is spent as soon as it is, and for a machine that awaits a proof to be no entrance. Neither has been built.
