@@ -93,11 +93,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("engine", choices=["llama", "vllm"])
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--model", default=on_cpu.MODEL, help="vLLM's, by its name on the hub")
     parser.add_argument("--dir", type=Path, default=Path("/var/tmp"))
     options = parser.parse_args()
     with scratch_folder(options.dir) as folder:
         if options.engine == "vllm":
-            runtime, model = on_cpu.runtime(threads=4), on_cpu.small_model()
+            runtime, model = on_cpu.runtime(threads=4), on_cpu.small_model(options.model)
+            runtime["params"] |= {"max_len": "1024"}
             runtime["env"] |= {"VLLM_NO_USAGE_STATS": "1"}
         else:
             runtime = tomllib.loads(on_cpu.SHIPPED.read_text())["runtimes"]["llama-cpp"]

@@ -15,6 +15,7 @@ from tests.support.paths import REPOSITORY
 from tests.support.vllm.install import FOLDER
 
 SHIPPED = REPOSITORY / "deploy/runtimes.toml"
+MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 PROMPT = "The capital of France is"
 _MAKE_ADAPTER = """
 import sys, torch, safetensors.torch
@@ -53,9 +54,8 @@ def runtime(*arguments: str, threads: int = 1, name: str = "vllm") -> dict[str, 
     return shipped
 
 
-def small_model() -> Path:
+def small_model(name: str = MODEL) -> Path:
     patterns = ["*.json", "*.txt", "*.safetensors"]
-    name = "HuggingFaceTB/SmolLM2-135M-Instruct"
     return Path(huggingface_hub.snapshot_download(name, allow_patterns=patterns))
 
 
