@@ -163,7 +163,8 @@ def test_pods_share_the_guides_persistent_volume_and_none_can_write_to_it(site: 
 def test_the_hubs_client_finds_all_of_a_pods_copies_in_a_hub_cache(site: Installation) -> None:
     hashes = {name: site.publish(f"{name}:1") for name in ("ok/cached", "ok/adapter")}
     find = "import sys, huggingface_hub as hub; print(hub.snapshot_download(sys.argv[1]))"
-    script = f"""for name in {" ".join(hashes)}; do
+    # Two streams would reach the log in any order.
+    script = f"""exec 2>&1; for name in {" ".join(hashes)}; do
         cd $({sys.executable} -c '{find}' $name) && echo $name $(sha256sum config.json) && touch new
         done; touch /hub/new; echo checked"""
     spec = container_pod("hub", "ok/cached:1", "ok/adapter:1", script=script)
