@@ -68,7 +68,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [codec](codec.md) | Packing floating-point weights | |
 | [delta-codec](delta-codec.md) | Coding a release against the one before, and what that adds to publishing | |
 | [peer-frames](peer-frames.md) | Encrypted frames in place of TLS records | |
-| [fast-links](fast-links.md) | More stripes on fast links, and huge pages for the origin's buffers | |
+| [fast-links](fast-links.md) | More stripes on fast links, and why the origin's buffers have no huge pages | |
 | [fewer-wake-ups](fewer-wake-ups.md) | An agent's processor time in a slow fetch, and around a launch | |
 | [native-runs](native-runs.md) | Moving a run of chunks in one native call, and the cipher that allows it | By native-threads, but for the cipher and the hash |
 | [native-threads](native-threads.md) | Native threads for a whole fetch, forwarding frames, more connections, and the budget for each GB | |

@@ -41,7 +41,7 @@ answer without them. The controllers, 600 light agents, the bridge and the reade
 
 The bridge builds each answer anew. That takes 7.5 ms of processor time for Traefik and 2.5 ms for Prometheus, and 2.8 ms to take in a change, so nothing is cached.
 Full collections of garbage raised the worst of those to 32, 22 and 21 ms, so the bridge collects as seldom as a controller does. In five runs the medians were then 33 to 52 ms
-instead of 55 for Traefik, and 24 to 32 instead of 39 for Prometheus. The worst of the two runs that the manual leaves out were 201 and 124 ms.
+instead of 55 for Traefik, and 24 to 32 instead of 39 for Prometheus. The worst changes of those runs took 80, 98, 227, 201 and 124 ms, on four cores of a busy host. The manual has three later runs on 32 cores, which were no better.
 Traefik took on a new route among 2,000 within 1.1 s, of which 1 s is its own interval.
 
 nginx 1.31 was tried once with the guide's settings, and answered all of 5,292 requests through three rolls, a restart of the bridge and two wakings.

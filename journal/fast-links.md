@@ -7,7 +7,7 @@ All figures are from a quiet virtual machine with 32 cores, over loopback, three
 ## Huge pages
 
 The origin's client takes a buffer from glibc's heap for each range, and a fetch at 50 Gbit/s faults in a gigabyte of them. `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` fixes that, but must be set before the process starts,
-applies to all of Python's memory in an idle agent too, and passes to servers. So `transfer/heap.py` grows the heap by untouched room once ranges arrive at 100 MB/s, advises huge pages for that room alone, and takes the advice back after the fetch.
+applies to all of Python's memory in an idle agent too, and passes to servers. So commit `7309edad` grew the heap by untouched room once ranges arrived at 100 MB/s, advised huge pages for that room alone, and took the advice back after the fetch.
 
 `bench.transfer.cold_start --size 4.3GB --gbit 50 --touch --no-verify`, on XFS on a loop device in memory, six fetches each:
 
@@ -17,6 +17,9 @@ applies to all of Python's memory in an idle agent too, and passes to servers. S
 | After | 1.07 to 1.15 | 1.29 to 1.34 |
 
 It saves 14% of the processor time and none of the wait, so **the target of 1.0 is missed**. The wait is 1.1 s on a tmpfs with huge pages. What holds the rest was not traced. The client still copies each range once more than a peer's connection does, and only a client of our own would end that.
+
+**It was taken out again.** A full run of the tests then passed the bound on memory in `test_forty_versions_and_every_connection_stay_within_the_memory`, with 664 MiB against 653. Six copies of that test side by side peaked at 620 to 680 MiB with huge pages,
+600 to 669 without, and 579 to 652 on `4b9aed7e`. The peak follows the number of the client's threads that wait for the interpreter, so the bound is tight on a busy host even without them. A gain that shortens no wait did not earn its memory.
 
 ## Stripes
 

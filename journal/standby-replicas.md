@@ -76,8 +76,7 @@ restores.
 
 ## Measurements
 
-These are of `bench.servers.standbys`, on four cores of a host that was overloaded with other work. They have not been
-repeated on a quiet one. vLLM ran SmolLM2-135M, compiled, at `7f213188`. llama.cpp ran a tiny model of random weights, a
+These are of `bench.servers.standbys`, on four cores of a host that was overloaded with other work. vLLM ran SmolLM2-135M, compiled, at `7f213188`. llama.cpp ran a tiny model of random weights, a
 little earlier.
 
 | Seconds | vLLM | llama.cpp |
@@ -93,6 +92,10 @@ The target for the first token is 0.3 s and one request's own time. Weightline's
 the request. That varied from 0.07 to 4.6 s with the host's load, so these runs cannot say how much slower an engine's
 first request is than its next. Nothing sends a standby a request ahead of time. vLLM's deaths take longer than
 llama.cpp's by about the 0.2 s for which the agent [waits for lingering workers](bugs/dead_replica_is_listed_while_workers_linger.md).
+
+On a quiet host, with distilgpt2 at `8c573a5f`, the first token came after 0.100 and 0.108 s, a further request took 0.04 s,
+and a start with no standby 42 s. A dead server's standby was an endpoint after 0.31 s. The first of three runs gave no figure
+within its limit of 150 s. The other two took 141 s, nearly all in the engines' start-ups.
 
 The first version of the benchmark timed the start with no standby just after it had killed a server. So it counted the
 pause after a failure, and made llama.cpp look 7 to 20 times slower to start than it is.

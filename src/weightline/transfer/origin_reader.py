@@ -1,6 +1,7 @@
 """The thread on which an agent reads the origin, and the memory that all its reads share."""
 
 import asyncio
+import ctypes
 import math
 import os
 import threading
@@ -29,7 +30,6 @@ from weightline.records.mirrors import Mirror
 from weightline.records.names import version_of
 from weightline.records.parts import part_manifests
 from weightline.transfer.cores import CoreBudget
-from weightline.transfer.heap import Heap
 from weightline.transfer.link import Inbound
 from weightline.transfer.origin_rate import ArrivalRate
 
@@ -46,9 +46,8 @@ PROOF_SLICE_S = 0.02
 BOOK_EVERY_S = 0.02
 RISE = 1.4
 """Waiting sources are woken each time the rate of arrivals has grown by this factor."""
-HUGE_PAGES_BYTES_PER_S = 100e6
-"""From this rate on, buffers take huge pages. Below it they are few, and would cost more memory than time."""
-_HEAP = Heap(MEMORY_BYTES)
+_M_TRIM_THRESHOLD, _M_TOP_PAD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -2, -3, -8
+_LIBC = ctypes.CDLL(None)
 _THREADS = "/proc/self/task"
 _client_clocks: list[int] = []
 
@@ -66,7 +65,13 @@ def start_origin_client() -> None:
     Call it as the process starts: if the client's first thread is refused, it never works again.
     """
     os.environ.setdefault("TOKIO_WORKER_THREADS", str(client_threads()))
-    _HEAP.keep_buffers()
+    # With an arena each, the threads would each keep their freed buffers.
+    _LIBC.mallopt(_M_ARENA_MAX, 1)
+    # The client allocates a buffer for each range. Left alone, glibc would hand many of them back to the
+    # kernel and fault them in again, so they stay on the heap until `_return_memory` or the agent trims it.
+    _LIBC.mallopt(_M_MMAP_THRESHOLD, 32 * 1024**2)
+    _LIBC.mallopt(_M_TRIM_THRESHOLD, MEMORY_BYTES)
+    _LIBC.mallopt(_M_TOP_PAD, 16 * 1024**2)
     before = set(os.listdir(_THREADS))
     MemoryStore().put("first", b"")
     # Linux derives the clock of a thread's processor time from its id.
@@ -182,8 +187,6 @@ class OriginReader:
             with suppress(OSError):  # The ids are wrong if /proc is of another PID namespace.
                 self._book_processor_time(self._cores, now)
         rate = self.arriving_bytes_per_s
-        if rate > HUGE_PAGES_BYTES_PER_S:
-            _HEAP.use_huge_pages()
         if rate > RISE * self._announced_bytes_per_s:
             self._announced_bytes_per_s = rate
             for wake in tuple(self._sources):
@@ -234,5 +237,6 @@ class OriginReader:
             self._closed.set_result(None)
 
     def _return_memory(self) -> None:
-        if not self._sources:
-            _HEAP.give_back()
+        """Gives freed buffers back to the system. glibc would keep any that lie below one in use."""
+        if not self._sources and hasattr(_LIBC, "malloc_trim"):
+            _LIBC.malloc_trim(0)
