@@ -26,7 +26,7 @@ def test_a_standby_serves_as_the_same_process_and_stands_by_again(up, tmp_path):
     with cluster.client() as client:
         client.publish("a:1", weights, warm=0)
         settings = "--version", "a:1", "--runtime", "engine", "--drain-seconds", 0.2
-        # A standby that was ready before the first replica would be activated in its place, so the replica runs first.
+        # A standby that was ready before the first replica would be activated in its place.
         weightline_json("scale", "chat", *settings, "--replicas", 1, "--wait", *where)
         weightline_json("scale", "chat", *settings, "--replicas", 1, "--standby", 2, "--wait", *where)
         waiting, first = standbys(2), processes(client.endpoints("chat"))
