@@ -605,6 +605,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [known_clone_takes_idle_machines_name](bugs/known_clone_takes_idle_machines_name.md) | A clone that had been named took over while the original restarted |
 | [kubelet_restart_leaves_pods_unguarded](bugs/kubelet_restart_leaves_pods_unguarded.md) | A kubelet's restart during a burst of mounts left Pods with no check at their containers' starts |
 | [lab_restart_resumes_a_paused_server](bugs/lab_restart_resumes_a_paused_server.md) | The lab resumed a server that its keeper had paused |
+| [large_clusters_pass_the_cap](bugs/large_clusters_pass_the_cap.md) | On a file system with large allocation units, the store passed its cap |
 | [large_fleet_call_applies_twice](bugs/large_fleet_call_applies_twice.md) | A large fleet call could apply twice beside 0.5.0 |
 | [large_manifests_break_all_links](bugs/large_manifests_break_all_links.md) | Legal requests made a message of over 64 MiB |
 | [large_rescue_takes_every_receiver](bugs/large_rescue_takes_every_receiver.md) | A large rescue took every receiver, and other last copies missed their deadline |
@@ -996,6 +997,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [rotten_key_names_another_record](bugs/rotten_key_names_another_record.md) | A damaged key became that of another record |
 | [rotten_record_loses_a_version_at_a_restore](bugs/rotten_record_loses_a_version_at_a_restore.md) | One flipped bit at the origin made a restore lose a saved version |
 | [rotten_revision_keeps_catalog_closed](bugs/rotten_revision_keeps_catalog_closed.md) | A damaged revision number kept the catalog closed |
+| [rotten_twin_passes_the_cap](bugs/rotten_twin_passes_the_cap.md) | The store passed its cap when a resumed copy could not link to a shared file |
 | [router_drops_a_lost_replica_after_one_503](bugs/router_drops_a_lost_replica_after_one_503.md) | The example router dropped a lost replica after one 503 |
 | [router_passes_cookies_between_callers](bugs/router_passes_cookies_between_callers.md) | The example router sent one caller's cookie with another's request |
 | [rule_never_lets_go_what_one_site_purged](bugs/rule_never_lets_go_what_one_site_purged.md) | A rule never let go of a tag that one site had purged for itself |

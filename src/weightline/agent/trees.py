@@ -3,9 +3,12 @@
 import errno
 import os
 import stat
+import tempfile
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from typing import TypeVar
+
+from weightline.policy.footprint import BLOCK_BYTES
 
 T = TypeVar("T")
 Excuse = Callable[[str, OSError], bool]
@@ -103,3 +106,18 @@ def _attempt(call: Callable[[str], T], root: str, path: str, excused: Excuse) ->
         if not excused(path, error):
             raise
         return None
+
+
+def allocation_unit(folder: str) -> int:
+    """What one block takes there. `statvfs` shows neither ext4's clusters nor XFS's hints of extent size."""
+    with suppress(OSError), tempfile.TemporaryFile(dir=folder, buffering=0) as file:
+        file.write(os.urandom(BLOCK_BYTES))
+        return _unit_of(os.fstat(file.fileno()))
+    with suppress(OSError):  # The file system is full or read-only.
+        return _unit_of(os.stat(os.path.dirname(folder)))
+    return BLOCK_BYTES
+
+
+def _unit_of(status: os.stat_result) -> int:
+    """A second block is no larger unit: it holds the attributes, which files share."""
+    return taken if (taken := 512 * status.st_blocks) > 2 * BLOCK_BYTES else BLOCK_BYTES

@@ -10,6 +10,7 @@ from weightline.common.chunks import HASH_BYTES
 from weightline.records.manifests import FileEntry, Manifest
 
 BLOCK_BYTES = 4096
+"""The usual unit of allocation, with which the planner counts. An agent measures its own `unit`."""
 SMALL_FILE_BYTES = 64 * 1024
 """A file up to this size is never shared between copies, and needs no stored chunk list."""
 _RECORD_HEADER_BYTES = 9
@@ -44,21 +45,21 @@ class Footprint(NamedTuple):
         return self.own.plus(total_of(self.shared.values()))
 
 
-def footprint(manifest: Manifest) -> Footprint:
+def footprint(manifest: Manifest, unit: int = BLOCK_BYTES) -> Footprint:
     """The room that a version needs on a disk.
 
     It takes time in proportion to the number of files, so keep the result.
     """
     shared = shareable_files(manifest)
-    private = (file_room(file) for file in manifest.files if shared.get(file.digest) is not file)
-    own = overhead(manifest).plus(total_of(private))
-    return Footprint(own, {digest: file_room(file) for digest, file in shared.items()})
+    private = (file_room(file, unit) for file in manifest.files if shared.get(file.digest) is not file)
+    own = overhead(manifest, unit).plus(total_of(private))
+    return Footprint(own, {digest: file_room(file, unit) for digest, file in shared.items()})
 
 
-def footprint_in_memory(manifest: Manifest) -> Footprint:
+def footprint_in_memory(manifest: Manifest, unit: int) -> Footprint:
     """Of a copy whose files are in memory, so that the disk has only its records."""
-    lists = (Room(in_blocks(size), 1) for file in manifest.files if (size := stored_list_bytes(file)))
-    return Footprint(overhead(manifest).plus(total_of(lists)), {})
+    lists = (Room(in_blocks(size, unit), 1) for file in manifest.files if (size := stored_list_bytes(file)))
+    return Footprint(overhead(manifest, unit).plus(total_of(lists)), {})
 
 
 def shareable_files(manifest: Manifest) -> dict[str, FileEntry]:
@@ -76,10 +77,10 @@ def refuses_links(manifest: Manifest) -> bool:
     return any(file.path.lower().endswith(".onnx") for file in manifest.files)
 
 
-def file_room(file: FileEntry) -> Room:
+def file_room(file: FileEntry, unit: int) -> Room:
     """The file and its chunk list."""
     hashes = stored_list_bytes(file)
-    return Room(in_blocks(file.bytes) + in_blocks(hashes), 2 if hashes else 1)
+    return Room(in_blocks(file.bytes, unit) + in_blocks(hashes, unit), 2 if hashes else 1)
 
 
 def stored_list_bytes(file: FileEntry) -> int:
@@ -87,7 +88,7 @@ def stored_list_bytes(file: FileEntry) -> int:
     return -(-file.bytes // file.chunk_bytes) * HASH_BYTES if file.bytes > SMALL_FILE_BYTES else 0
 
 
-def overhead(manifest: Manifest) -> Room:
+def overhead(manifest: Manifest, unit: int = BLOCK_BYTES) -> Room:
     """The copy's folders and its record of the manifest.
 
     Paths may imply a million folders. One with a single entry takes one block, so only the others are listed.
@@ -102,8 +103,8 @@ def overhead(manifest: Manifest) -> Room:
         size = branching.get(parent) or 2 * _FOLDER_ENTRY_BYTES + _entry_bytes(last[depth:])
         branching[parent] = size + _entry_bytes(path[depth:])
     record = _RECORD_HEADER_BYTES + len(json.encode(manifest))
-    listed = (folders - len(branching)) * BLOCK_BYTES + sum(map(in_blocks, branching.values()))
-    return Room(in_blocks(record) + listed, 1 + folders)
+    listed = (folders - len(branching)) * unit + sum(in_blocks(size, unit) for size in branching.values())
+    return Room(in_blocks(record, unit) + listed, 1 + folders)
 
 
 def _shared_folder_length(one: str, other: str) -> int:
@@ -130,8 +131,8 @@ def subfolders(manifest: Manifest) -> list[str]:
     return sorted(found)
 
 
-def in_blocks(size: int) -> int:
-    return -(-size // BLOCK_BYTES) * BLOCK_BYTES
+def in_blocks(size: int, unit: int = BLOCK_BYTES) -> int:
+    return -(-size // unit) * unit
 
 
 def total_of(rooms: Iterable[Room]) -> Room:

@@ -89,7 +89,9 @@ def test_a_job_tells_how_its_links_moved_the_stamps_that_it_watches(disk):
 )
 def test_a_file_gives_way_to_a_link_only_if_it_is_spare(disk, own, twin, goes):
     file = FileEntry("a", 3, "", 65_536, digest_of(hash_chunks(b"abc", 65_536)))
-    do(disk, *COPY, Write("staging/own", own), twin, *[RemoveSpare("staging/own", "staging/twin", file)] * 2)
+    do(disk, *COPY, Write("staging/own", own), twin)
+    with nullcontext() if goes else pytest.raises(FileExistsError):
+        do(disk, *[RemoveSpare("staging/own", "staging/twin", file)] * 2)
     with nullcontext() if goes else pytest.raises(FileExistsError):
         do(disk, Link("copies/m@1/sub/a", "staging/own"))
 

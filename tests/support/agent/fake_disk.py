@@ -146,9 +146,14 @@ class FakeDisk:
                 self._add(step.path, self._get(step.existing)).changed = next(self._numbers)
             case actions.RemoveSpare() if own := self.find(step.path):
                 twin, size = self.find(step.twin), step.file.bytes
-                if len(own.content) < size or twin is own or (twin and _digest(twin) == step.file.digest):
-                    self._remove(step.path)
-                    self.sync([step.path.rpartition("/")[0]])
+                if (
+                    len(own.content) >= size
+                    and twin is not own
+                    and not (twin and _digest(twin) == step.file.digest)
+                ):
+                    raise FileExistsError(step.path)
+                self._remove(step.path)
+                self.sync([step.path.rpartition("/")[0]])
             case actions.OwnFile():
                 self._own(step.path, step.bytes)
             case actions.Rename():

@@ -11,14 +11,7 @@ from tests.support.clusters.local import restart_agent, run_replicas, write_mode
 CAP_BYTES = 60_000_000
 
 
-class OverTheCap(Exception):
-    pass
-
-
 @pytest.mark.skipif(not can_mount(), reason="it needs root and a loop device")
-@pytest.mark.xfail(
-    strict=True, raises=OverTheCap, reason="every file system is taken to allocate 4 KiB at a time"
-)
 def test_small_files_keep_to_the_cap_where_each_takes_a_mebibyte(up, tmp_path):
     cluster = up(machines=1, controllers=1, disk_bytes=CAP_BYTES)
     cluster.fault("kill", "m0")
@@ -32,5 +25,4 @@ def test_small_files_keep_to_the_cap_where_each_takes_a_mebibyte(up, tmp_path):
             client.publish(version, str(write_model(tmp_path / version, sizes, version)), warm=0)
             client.stop([start.id for start in run_replicas(cluster, version)])
         blocks = {(status := os.lstat(path)).st_ino: status.st_blocks for path in disk.folder.rglob("*")}
-    if 512 * sum(blocks.values()) > CAP_BYTES:
-        raise OverTheCap
+    assert 512 * sum(blocks.values()) <= CAP_BYTES

@@ -8,14 +8,13 @@ from typing import NamedTuple
 
 from weightline.agent.launcher.exit_reasons import OUTPUT_BYTES, exit_reason
 from weightline.agent.launcher.keeper_record import EXIT, LOG, OLDER_LOG
+from weightline.agent.trees import allocation_unit
 from weightline.common.threads import in_thread
 from weightline.policy.footprint import BLOCK_BYTES, in_blocks
 from weightline.records.reasons import Reason
 
 MAX_LOG_BYTES = 16 * 1024 * 1024
 MAX_ENDED_LOGS = 256
-_SMALLEST_LOG_BYTES = 2 * BLOCK_BYTES
-"""A block for each of its two files."""
 
 
 class _Remains(NamedTuple):
@@ -33,12 +32,13 @@ class ServerLogs:
         self._folder = folder
         self._budget_bytes = budget_bytes
         self._live = live
+        self._unit = allocation_unit(str(folder))
         self.silent: set[str] = set()
         """The running starts that have no server, and so no log."""
         self.stale_files: list[str] = []
         """Given up, and perhaps not yet deleted. A new keeper deletes them before it writes."""
         found = self._paths_by_start()
-        self._ended = {start_id: _weigh(found[start_id]) for start_id in sorted(found.keys() - live)}
+        self._ended = {start_id: self._weigh(found[start_id]) for start_id in sorted(found.keys() - live)}
         self._trim()
         _delete(self.stale_files)
         self.stale_files = []
@@ -60,8 +60,9 @@ class ServerLogs:
         earlier_runs = self._ended.pop(start_id, None)  # Before a restart, or of a prestarted process.
         self._live[start_id] = earlier_runs.cost if earlier_runs else 0
         unpromised = max(0, self._budget_bytes - sum(self._live.values()))
-        share = min(max(unpromised // 16, _SMALLEST_LOG_BYTES), unpromised, MAX_LOG_BYTES)
-        share -= share % _SMALLEST_LOG_BYTES
+        smallest = 2 * self._unit  # It has two files.
+        share = min(max(min(unpromised // 16, MAX_LOG_BYTES), smallest), unpromised)
+        share -= share % smallest
         self._live[start_id] += share
         self._trim()
         return share
@@ -72,7 +73,7 @@ class ServerLogs:
 
         def tidy() -> _Remains:
             _delete(stale)
-            return _weigh(self._paths_by_start()[start_id])
+            return self._weigh(self._paths_by_start()[start_id])
 
         self._ended[start_id] = await in_thread("logs", tidy)
         self._live.pop(start_id, None)
@@ -109,14 +110,13 @@ class ServerLogs:
         ):
             self.stale_files += self._ended.pop(next(iter(self._ended))).paths
 
-
-def _weigh(paths: list[str]) -> _Remains:
-    cost = 0
-    for path in paths:
-        with suppress(OSError):
-            cost += in_blocks(os.lstat(path).st_size)
-    # Even with no output, its marker takes room in the folder.
-    return _Remains(paths, max(cost, BLOCK_BYTES))
+    def _weigh(self, paths: list[str]) -> _Remains:
+        cost = 0
+        for path in paths:
+            with suppress(OSError):
+                cost += in_blocks(os.lstat(path).st_size, self._unit)
+        # Even with no output, its marker takes room in the folder.
+        return _Remains(paths, max(cost, BLOCK_BYTES))
 
 
 def _delete(paths: list[str]) -> None:

@@ -150,7 +150,8 @@ class Disk:
         for name in [name for name in in_memory if self._is_on_disk(f"{layout.COPIES}/{name}")]:
             in_memory.remove(name)
             self.memory.free(name)
-        return DiskScanned(job, stamps, tuple(folders), tuple(filter(None, manifests)), frozenset(in_memory))
+        found, unit = tuple(filter(None, manifests)), trees.allocation_unit(self.path(layout.STAGING))
+        return DiskScanned(job, stamps, tuple(folders), found, frozenset(in_memory), unit)
 
     def _walk(self) -> Iterator[tuple[str, os.stat_result]]:
         for path, status in trees.walk(str(self.root), _is_excused, _UNCOUNTED):

@@ -1,5 +1,6 @@
 """Single operations on the store's files. They block, and none follows a symbolic link."""
 
+import errno
 import mmap
 import os
 import re
@@ -113,9 +114,10 @@ def remove_spare(path: str, twin: str, entry: FileEntry) -> None:
     own, other = status_of(path), status_of(twin)
     if not own:
         return
-    if own.st_size < entry.bytes or (other and os.path.samestat(own, other)) or is_right(twin, entry):
-        os.unlink(path)
-        sync(os.path.dirname(path))
+    if not (own.st_size < entry.bytes or (other and os.path.samestat(own, other)) or is_right(twin, entry)):
+        raise FileExistsError(errno.EEXIST, "the file that was to replace it is damaged", path)
+    os.unlink(path)
+    sync(os.path.dirname(path))
 
 
 def is_right(path: str, entry: FileEntry, go_on: Callable[[int], bool] = bool) -> bool:

@@ -58,7 +58,7 @@ class Link(Data):
 
 
 class RemoveSpare(Data):
-    """Removes a file for good, unless it may be right while `twin` is neither the same file nor right."""
+    """Removes a file for good. It fails if that may be right while `twin` is neither the same nor right."""
 
     path: str
     twin: str

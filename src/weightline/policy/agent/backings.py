@@ -33,7 +33,8 @@ class Backings:
                 # Only into room that nobody wants, or it and other copies would evict each other in turn.
                 is_due = version in baseless and backing_of(version) not in usage.copies
                 is_due = is_due and all(wanted in usage.copies for wanted in (*needs.awaited, *needs.ahead))
-                if is_due and usage.used_bytes + footprint(each.manifest).total.bytes <= usage.capacity_bytes:
+                free_bytes = usage.capacity_bytes - usage.used_bytes
+                if is_due and footprint(each.manifest, usage.unit_bytes).total.bytes <= free_bytes:
                     yield replace(each.manifest, version=backing_of(version))
             elif each.stage is Stage.LISTED and backing_of(version) not in usage.copies:
                 yield replace(each.manifest, version=backing_of(version))

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import Source
 from weightline.policy.agent.events import Stamp
-from weightline.policy.footprint import Footprint, Room, file_room, footprint, total_of
+from weightline.policy.footprint import BLOCK_BYTES, Footprint, Room, file_room, footprint, total_of
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.names import is_delta
@@ -27,6 +27,7 @@ class HeldFile:
     """One file on the disk, however many copies link to it."""
 
     entry: FileEntry
+    unit_bytes: int
     shareable: bool
     """Whether a further copy may link to it."""
     whole: bool = False
@@ -48,7 +49,7 @@ class HeldFile:
 
     @property
     def room(self) -> Room:
-        return file_room(self.entry)
+        return file_room(self.entry, self.unit_bytes)
 
     @property
     def mappable(self) -> bool:
@@ -234,8 +235,10 @@ class Remains(NamedTuple):
 class DiskUsage:
     """The account of the store. `used_bytes` is never less than its files take, or will once fetched."""
 
-    def __init__(self, capacity_bytes: int) -> None:
+    def __init__(self, capacity_bytes: int, unit_bytes: int = BLOCK_BYTES) -> None:
         self.capacity_bytes = capacity_bytes
+        self.unit_bytes = unit_bytes
+        """What the file system allocates at a time."""
         self.used_bytes = self._foreign_bytes = 0
         self.copies: dict[str, Copy] = {}
         self.deltas: dict[str, Copy] = {}
@@ -282,7 +285,7 @@ class DiskUsage:
 
     def add(self, copy: Copy, needs: Footprint | None = None) -> None:
         """Books a new copy, which takes over its version's leftover. One that is listed already is whole."""
-        needs = needs or footprint(copy.manifest)
+        needs = needs or footprint(copy.manifest, self.unit_bytes)
         copy.resumed = self.is_precious(copy_folder(copy.version))
         self.drop_leftover(copy_folder(copy.version))
         files, sharing = {}, set(needs.shared)
@@ -290,7 +293,7 @@ class DiskUsage:
             shareable = entry.digest in sharing
             sharing.discard(entry.digest)
             held = self.shareable_file(entry.digest) if shareable else None
-            files[entry.path] = held or HeldFile(entry, shareable, whole=copy.committed)
+            files[entry.path] = held or HeldFile(entry, self.unit_bytes, shareable, whole=copy.committed)
         self.enter(copy, files, [file for file in files.values() if file.shareable], needs.own)
 
     def enter(self, copy: Copy, files: dict[str, HeldFile], shared: list[HeldFile], own: Room) -> None:

@@ -37,7 +37,7 @@ def trim_leftover(manifest: Manifest, files: Iterable[FileEntry], twins: Mapping
     """Leaves only what can become these files of the new copy.
 
     A path in `twins` may hold a version's last good file. If its twin cannot stand in for that, it stays and
-    fails the link, and the next try makes it the copy's own.
+    fails the job, since its room has been promised to others. The next try makes it the copy's own.
     """
     staged, paths = layout.staged_path(manifest.version), frozenset([*twins, *(file.path for file in files)])
     return [

@@ -4,7 +4,7 @@ from enum import IntEnum, auto
 from math import inf
 from typing import NamedTuple
 
-from weightline.policy.footprint import Room
+from weightline.policy.footprint import BLOCK_BYTES, Room
 from weightline.records.attachments import Attachment
 from weightline.records.base import Data
 from weightline.records.crossings import Flow
@@ -172,6 +172,7 @@ class DiskScanned(Data):
     """Those in the manifests folder that could be decoded."""
     in_memory: frozenset[str] = frozenset()
     """The names of the folders in memory. A link to one counts as that folder, which a reboot has emptied."""
+    unit_bytes: int = BLOCK_BYTES
 
 
 class StoreReplaced(Data):

@@ -141,7 +141,7 @@ class InMemory:
         self._evictor.release(Eviction([], victims), needs)
         eviction = Eviction([name] * (name in usage.leftovers), [*victims, *filter(None, [reserved])])
         copy = Copy(manifest, now, advanced_at=now, in_memory=True)
-        stages.reserve({copy: footprint_in_memory(manifest)}, eviction)
+        stages.reserve({copy: footprint_in_memory(manifest, usage.unit_bytes)}, eviction)
         self._recalled &= usage.in_memory.keys() - {version}
         if _has_any(manifest, _superseded(usage)):
             self._recalled.add(version)

@@ -36,6 +36,8 @@ POD_PINS = "pins"
 
 _BACKING = delta_name("~kept")
 """The store takes a backing for a delta that has every file whole, so it is never pinned or reported."""
+OWN_FOLDERS = len(STORE_FOLDERS) + 3
+"""With the directory itself, LOGS and POD_PINS."""
 _FOLDERS_BYTES = 16 * BLOCK_BYTES
 _MIB = 1024 * 1024
 

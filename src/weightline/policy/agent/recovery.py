@@ -43,7 +43,8 @@ def recover(
     known_damage: Collection[str] = (),
     must_keep: Collection[str] = (),
 ) -> Recovery:
-    usage = DiskUsage(capacity_bytes)
+    usage = DiskUsage(capacity_bytes, unit := survey.unit_bytes)
+    usage.used_bytes = layout.OWN_FOLDERS * (unit - BLOCK_BYTES)
     # By store folder, then by name in it, then by path below that name.
     tree: dict[str, defaultdict[str, Stamps]] = {top: defaultdict(dict) for top in layout.STORE_FOLDERS}
     foreign: dict[int, int] = {}
@@ -87,7 +88,7 @@ def recover(
             copy.used_at = copy.checked_at = min(now, record.modified_ns / 1e9)
         if name in survey.in_memory:
             copy.in_memory = True
-            usage.add(copy, footprint_in_memory(manifest))
+            usage.add(copy, footprint_in_memory(manifest, unit))
         else:
             _list(usage, copy, folders[name], links, inodes)
     intact = []
@@ -109,7 +110,7 @@ def recover(
     owed = {copy_folder(m.version): m for m in survey.manifests if m.version in must_keep}
     kept = {layout.MANIFESTS: {*names, *marks, *owed}, layout.CHUNK_LISTS: _listed_digests(whole + intact)}
     strays = [(top, name) for top in kept for name in tree[top] if name not in kept[top]]
-    stray_bytes = sum(_room(tree[top][name].values()).bytes for top, name in strays)
+    stray_bytes = sum(_room(tree[top][name].values(), unit).bytes for top, name in strays)
     usage.used_bytes += stray_bytes
     steps: list[Step] = [Remove(f"{top}/{name}") for top, name in strays]
     steps += [Remove(f"{layout.COPIES}/{name}") for name in stand_ins if name not in early]
@@ -119,13 +120,13 @@ def recover(
         tree[layout.STAGING].pop(name, None)
     for name, files in tree[layout.STAGING].items():
         if name in names:
-            stray_bytes += _room(files.values()).bytes
-            usage.used_bytes += _room(files.values()).bytes
+            stray_bytes += _room(files.values(), unit).bytes
+            usage.used_bytes += _room(files.values(), unit).bytes
             steps.append(Remove(f"{layout.STAGING}/{name}"))
         else:
-            usage.add_leftover(name, _room(files.values()), _links(files, inodes))
+            usage.add_leftover(name, _room(files.values(), unit), _links(files, inodes, unit))
     for name in sorted(folders.keys() - names):
-        usage.add_leftover(name, _room(folders[name].values()), _links(folders[name], inodes))
+        usage.add_leftover(name, _room(folders[name].values(), unit), _links(folders[name], inodes, unit))
         steps += durable.uncommit(name)
     if any(tree.values()):
         # The first also covers a commit that the last process did not live to sync.
@@ -163,13 +164,13 @@ def _list(
         inode = folder[entry.path].inode
         file = inodes.get(inode)
         if file is None or file.entry.digest != entry.digest:
-            file = inodes[inode] = HeldFile(entry, shareable=True, whole=True)
+            file = inodes[inode] = HeldFile(entry, usage.unit_bytes, shareable=True, whole=True)
         file.shareable &= entry.digest in shareable
         files[entry.path] = file
     shared = {f: None for path, f in files.items() if f.shareable or links[folder[path].inode] > 1}
     own = total_of(file.room for file in files.values() if file not in shared)
     copy.outdated = refuses_links(copy.manifest) and any(stamp.links > 1 for stamp in folder.values())
-    usage.enter(copy, files, list(shared), own.plus(overhead(copy.manifest)))
+    usage.enter(copy, files, list(shared), own.plus(overhead(copy.manifest, usage.unit_bytes)))
 
 
 def _strand(
@@ -177,21 +178,22 @@ def _strand(
 ) -> None:
     """Counts a folder that a live server reads, and leaves it as it is, whatever it holds."""
     files = {path: inodes[stamp.inode] for path, stamp in folder.items() if stamp.inode in inodes}
-    own = _room(stamp for path, stamp in folder.items() if path not in files)
+    own = _room((stamp for path, stamp in folder.items() if path not in files), unit := usage.unit_bytes)
     # They can be read for a server that is yet to be offered, or by peers, but nothing relies on them.
-    unknown = {entry.path: HeldFile(entry, shareable=False, whole=is_intact) for entry in copy.manifest.files}
-    usage.enter(copy, unknown | files, list(dict.fromkeys(files.values())), own.plus(overhead(copy.manifest)))
+    unknown = {f.path: HeldFile(f, unit, shareable=False, whole=is_intact) for f in copy.manifest.files}
+    own = own.plus(overhead(copy.manifest, unit))
+    usage.enter(copy, unknown | files, list(dict.fromkeys(files.values())), own)
 
 
 def _listed_digests(manifests: Iterable[Manifest]) -> set[str]:
     return {file.digest for manifest in manifests for file in manifest.files if stored_list_bytes(file)}
 
 
-def _links(folder: Stamps, inodes: dict[int, HeldFile]) -> Links:
-    return {inodes.get(s.inode, s.inode): in_blocks(s.bytes) for s in folder.values() if s.links > 1}
+def _links(folder: Stamps, inodes: dict[int, HeldFile], unit: int) -> Links:
+    return {inodes.get(s.inode, s.inode): in_blocks(s.bytes, unit) for s in folder.values() if s.links > 1}
 
 
-def _room(stamps: Iterable[Stamp]) -> Room:
+def _room(stamps: Iterable[Stamp], unit: int) -> Room:
     """The room that a folder with these files takes."""
-    sizes = {stamp.inode: in_blocks(stamp.bytes) for stamp in stamps}
-    return Room(BLOCK_BYTES + sum(sizes.values()), 1 + len(sizes))
+    sizes = {stamp.inode: in_blocks(stamp.bytes, unit) for stamp in stamps}
+    return Room(unit + sum(sizes.values()), 1 + len(sizes))

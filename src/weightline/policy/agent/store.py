@@ -188,7 +188,8 @@ class Store:
         for copy in self.usage.copies.values():
             self._stages.end_job(copy)
         self.unmap(list(self.usage.mapped.values()))
-        self._stages = Stages(DiskUsage(self.usage.capacity_bytes), self._actions_due, self.written_bytes)
+        empty = DiskUsage(self.usage.capacity_bytes, self.usage.unit_bytes)
+        self._stages = Stages(empty, self._actions_due, self.written_bytes)
         self.condition, self._survey_job, self._tidy_job = Condition.SURVEYING, self._actions_due.new_job(), 0
         self._actions_due.add(ScanDisk(self._survey_job))
 
@@ -198,6 +199,8 @@ class Store:
             found = recover(survey, self.usage.capacity_bytes, pinned, now, self.damage.versions, kept)
             usage, steps, self._stray_bytes, repairs, damaged, self.in_memory.lost = found
             self.damage.surveyed(damaged)
+            if usage.unit_bytes != self.usage.unit_bytes:
+                self._attempts.clear()
             self._stages = Stages(usage, self._actions_due, self.written_bytes)
             self._repairs = {v: m for v, m in (repairs | self._repairs).items() if v not in usage.copies}
             self._tidy_job = self._actions_due.on_disk(steps)
@@ -232,6 +235,10 @@ class Store:
             self.evictor.stuck[name] = now + RETRY_REMOVAL_S
             for copy in self.usage.copies.values():
                 if copy.stage is Stage.RESERVED:
+                    if copy.resumed and event.reason.code is Code.DISK_ERROR:
+                        # The files that it was to link to may be rotten, so the next try keeps its own.
+                        attempt = self._attempt(copy.manifest)
+                        attempt.needs = Footprint(attempt.needs.total, {})
                     if event.reason.code is Code.NO_DISK_SPACE and copy_folder(copy.version) == name:
                         # An overlay has to copy the files that are moved aside for a repair.
                         lack = copy.room.minus(event.available or Room())
@@ -598,8 +605,10 @@ class Store:
         is_first = not (attempt.had_head_start or copy_folder(version) in usage.leftovers)
         if not (is_plain and is_first and needs.guided and version in needs.awaited):
             return False
-        # Its folders and its record are made at once.
-        growth, at_once = usage.growth(newcomers), overhead(attempt.manifest).bytes
+        # Its folders and its record are made at once. A chunk takes a whole unit, however small it is.
+        growth, at_once = usage.growth(newcomers), overhead(attempt.manifest, usage.unit_bytes).bytes
+        if any(file.chunk_bytes < min(file.bytes, usage.unit_bytes) for file in attempt.manifest.files):
+            return False
         return max(LEAST_HEAD_START * growth, at_once) < usage.capacity_bytes - usage.used_bytes < growth
 
     def _follow_head_start(self, copy: Copy, needs: Needs, now: float) -> None:
@@ -621,7 +630,8 @@ class Store:
     def _attempt(self, manifest: Manifest) -> _Attempt:
         attempt = self._attempts.get(manifest.version)
         if attempt is None or (attempt.manifest is not manifest and attempt.manifest != manifest):
-            attempt = self._attempts[manifest.version] = _Attempt(manifest, footprint(manifest))
+            needs = footprint(manifest, self.usage.unit_bytes)
+            attempt = self._attempts[manifest.version] = _Attempt(manifest, needs)
         return attempt
 
     def _fail(self, manifest: Manifest, reason: Reason, retry_at: float) -> None:

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.support.agent.fake_agent import manifest_of
+from tests.support.agent.fake_disk import Weights
 from tests.support.agent.scene import MB, Scene
 from weightline.policy.agent import events, last_copies, layout
 from weightline.records.custody import CustodyOrders
@@ -170,6 +171,27 @@ def test_a_leftover_keeps_its_file_rather_than_link_to_one_that_may_never_come()
     start = scene.queue(rare)
     scene.settle()
     assert scene.phase(start) is Phase.PINNED
+
+
+@pytest.mark.parametrize("leftovers", [1, 2, 5])
+def test_the_room_of_a_leftovers_file_goes_to_nobody_if_its_twin_is_rotten(leftovers, asked):
+    scene = Scene((400 * leftovers + 600) * MB)
+    first, *rare = (manifest_of(f"m:{n}", base=400 * MB, **{f"own{n}": MB}) for n in range(leftovers + 1))
+    for manifest in rare:
+        scene.cache(manifest)
+        scene.agent.disk.write(layout.manifest_path(manifest.version), b"rot")
+        scene.crash()
+    scene.run(first)
+    scene.agent.look_elsewhere = asked.append
+    twin = scene.agent.disk.find(f"{layout.copy_path(first.version)}/w/base")
+    twin.content = twin.synced = Weights(400 * MB, None)
+    scene.agent.fetched.clear()
+    starts = [scene.queue(manifest) for manifest in rare]
+    scene.queue(manifest_of("other:1", other=500 * MB))
+    # The fake agent checks the cap at every step.
+    scene.settle(lambda: [*scene.agent.disk_chores(), *scene.agent.fetch_chores()])
+    scene.settle()
+    assert {*map(scene.phase, starts)} == {Phase.PINNED} and "base" not in scene.agent.fetched
 
 
 def test_a_file_that_any_fetch_finds_changed_at_the_origin_is_reported():
