@@ -51,14 +51,28 @@ class S3Server:
     def put(self, path: str, content: bytes) -> None:
         self._request("PUT", quote(path), content)
 
-    def _request(self, method: str, target: str, body: bytes = b"") -> None:
+    def _send(self, method: str, target: str, body: bytes) -> None:
         headers = {"content-type": "application/octet-stream"}
         request = urllib.request.Request(f"{self.endpoint}/{target}", body, headers, method=method)
         urllib.request.urlopen(request, timeout=60).close()
 
+    def _request(self, method: str, target: str, body: bytes = b"") -> None:
+        """Like any client of S3, it asks again after a 500, which SeaweedFS gives while it makes volumes."""
+
+        def is_answered() -> bool:
+            try:
+                self._send(method, target, body)
+            except urllib.error.HTTPError as error:
+                if error.code < 500:
+                    raise
+                return False
+            return True
+
+        eventually(is_answered)
+
     def _is_ready(self) -> bool:
         try:
-            self.put("ready/probe", b"x" * 10_000)
+            self._send("PUT", "ready/probe", b"x" * 10_000)
         except OSError:
             return False
         return True
