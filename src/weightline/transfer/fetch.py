@@ -151,6 +151,15 @@ class Fetch:
     def found_bytes(self) -> int:
         return sum(self._copy.found)
 
+    def sources(self) -> list[tuple[int, str, int, float, float]]:
+        """For the log: each stripe's sources, their chunks, and how long ago the first and the last came."""
+        now = time.monotonic()
+        return [
+            (stripe, name, chunks, round(now - first_at, 2), round(now - last_at, 2))
+            for stripe, fetcher in enumerate(self._fetchers)
+            for name, (chunks, first_at, last_at) in tuple(fetcher.machine.arrivals.items())
+        ]
+
     def backlog(self) -> tuple[int, float]:
         """The bytes that have arrived but are not on the disk yet, and the disk's rate, or 0 if unknown."""
         arrived = self._wanted_bytes - sum(self._copy.stripes.lacking_bytes)

@@ -72,6 +72,8 @@ class StripeMachine:
         """A hold-up that another source would not cure."""
         self.last_fault: str | None = None
         self.chunks_kept = 0
+        self.arrivals: dict[str, tuple[int, float, float]] = {}
+        """By source: the chunks kept, and when the first and the last came."""
         self.winding_down = False
         """It asks the origin for nothing more, and closes it once all that is on its way has come."""
         self._stripes = stripes
@@ -241,6 +243,10 @@ class StripeMachine:
             self._share.kept(event.forwarded, now)
             chunks = sum(piece.chunk != CHUNK_LIST for piece in pieces)
             self.chunks_kept += chunks
+            if chunks:
+                name = source.name if isinstance(source, Peer) else source
+                before, first_at, _ = self.arrivals.get(name, (0, now, now))
+                self.arrivals[name] = before + chunks, first_at, now
             self._advanced_at, self.reason, self.last_fault = now, None, None
             if isinstance(source, Peer):
                 self.router.fed(source, now)

@@ -47,6 +47,17 @@ async def test_a_relay_sends_packed_chunks_however_it_got_them(rig: Rig, model: 
         assert child.transfers.context.inbound.wire_bytes < (SHARE + 0.03) * model.manifest.bytes
 
 
+async def test_a_fetch_accounts_for_every_chunk_by_stripe_and_source(rig: Rig, model: Model) -> None:
+    relay, child = await rig.machine(), await rig.machine()
+    fetch, [below] = await followed(relay, [child], model)
+    fetch.update(FetchPlan(), True)
+    await child.finish(below, model)
+    stripes, names, chunks, first_ago_s, last_ago_s = zip(*below.sources(), strict=True)
+    assert (stripes, {*names}) == ((0, 1), {relay.transfers.context.config.name})
+    assert sum(chunks) == sum(-(-file.bytes // file.chunk_bytes) for file in model.manifest.files)
+    assert min(first_ago_s) >= min(last_ago_s) >= 0
+
+
 async def test_a_write_that_hangs_is_named_and_loses_nothing(
     rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
 ) -> None:

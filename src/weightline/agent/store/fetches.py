@@ -70,6 +70,9 @@ class Fetches:
     def found_bytes(self) -> int:
         return sum(fetch.found_bytes for fetch in self._by_tree.values())
 
+    def sources(self) -> list[tuple[int, str, int, float, float]]:
+        return [row for fetch in self._by_tree.values() for row in fetch.sources()]
+
     def backlog(self) -> tuple[int, float]:
         backlogs = [fetch.backlog() for fetch in self._by_tree.values()]
         return sum(size for size, _ in backlogs), max(rate for _, rate in backlogs)

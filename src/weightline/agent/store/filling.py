@@ -141,7 +141,7 @@ class Filling:
         chunk_lists = await fetch.wait()
         if self.head_start:
             await self.head_start.wait()
-        log.info("fetched %s", self.order.manifest.version)
+        log.info("fetched %s", self.order.manifest.version, extra={"sources": fetch.sources()})
         behind = is_behind(*fetch.backlog(), self._disk_bytes_per_s)
         self._is_finishing = True
         direct = {d: maps[-1] for d in self._checks if (maps := fetch.file(d).read_back)}
