@@ -61,6 +61,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [fan-out-rivals](fan-out-rivals.md) | The trees against a swarm and libtorrent | |
 | [real-machines](real-machines.md) | Links that are capped from outside | Its rebuilding of trees, by fan-out-at-scale |
 | [sites-on-real-machines](sites-on-real-machines.md) | Eight sites on separate kernels, with loss, cuts and power cuts | |
+| [at-scale-on-real-machines](at-scale-on-real-machines.md) | A thousand replicas and a hundred sites on separate machines, and where their time goes | |
 | [first-hop](first-hop.md) | Why the origin's readers held up their trees | Its throttle, by origin-reader |
 | [origin-reader](origin-reader.md) | Reading distant object storage | |
 | [throttling](throttling.md) | Sharing a store that refuses requests | |

@@ -1,0 +1,308 @@
+"""One host's part in a trial. Run each step on every host, by whatever means you manage them, as root.
+
+    python -m bench.real_machines.host SETUP ME WORK LOGS STEP...
+
+SETUP is the folder that plan.py made, ME is this host's name there, and WORK is on the disk under test.
+A step must have ended on all hosts before the next begins, except that `fill` may follow `check` at once.
+
+    up              wire and start the nodes, and publish the versions that fill the disks
+    fill [--alone]  start the agents anew on full disks; with --alone, no machine is a gateway
+    burst NAME [--kill machines leader site]   time a burst of fresh data, and kill those halfway
+    check NAME      hash every copy, and put the run's logs and counters into LOGS for report.py
+    torrent NAME AT end Weightline, and have libtorrent move as much, from the Unix time AT
+    down            end everything
+"""
+
+import argparse
+import gzip
+import hashlib
+import json
+import math
+import os
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+import msgspec
+import psutil
+
+from bench.real_machines import wiring
+from bench.real_machines.client import QUIET_S, Caller, client_of, stop_all, until
+from bench.real_machines.plan import Node, Plan
+from weightline.client import Client
+from weightline.common import chunks
+from weightline.lab.bench.preloading import Original, fill_disks
+from weightline.lab.bench.runtimes import write_runtimes
+from weightline.lab.workloads.model import Model
+from weightline.policy.agent import layout
+from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
+
+KILLED_SHARE = 0.05
+LOOK_AHEAD_S = 1.5
+"""Who leads or feeds is asked this much earlier, or a successor would be killed too."""
+TORRENT_PORT = 5
+TORRENT_FLOORS = 2.0
+
+
+class Host:
+    def __init__(self, setup: Path, me: str, work: Path, logs: Path) -> None:
+        self.plan, self.setup, self.me, self.work, self.logs = Plan.load(setup), setup, me, work, logs
+        self.nodes = [node for node in self.plan.nodes if node.host == me]
+        self.agents = [node for node in self.nodes if node.role == "agent"]
+        self.routers = {wiring.router_of(node): node.site for node in self.nodes}
+        self.is_caller = self.plan.of("origin")[0].host == me
+        self.first_site = next(iter(self.plan.replicas))
+
+    def up(self) -> None:
+        wiring.wire(self.plan, self.nodes)
+        shutil.rmtree(self.work, ignore_errors=True)
+        (self.work / "runtimes").mkdir(parents=True)
+        write_runtimes(self.work / "runtimes", with_hooks=False)
+        for node in self.nodes:
+            made = self.setup / (self.first_site if node.role == "origin" else node.site)
+            if node.role == "agent":
+                (self.work / node.name).mkdir()
+                shutil.copy(made / "join.token", self.work / node.name)
+            else:
+                shutil.copytree(made / node.name.rpartition("-")[2], self.work / node.name)
+            self._start(node)
+        for model in self._old_models():
+            self.plan.write(model, self.work / "originals" / model.version)
+        if self.is_caller:
+            Caller(self.plan, self.setup, self.work).prepare()
+
+    def fill(self, alone: bool) -> None:
+        for node in self.agents:
+            wiring.kill_all_in(node.name)
+            for folder in layout.STORE_FOLDERS:
+                shutil.rmtree(self._store(node) / folder)
+                (self._store(node) / folder).mkdir()
+        self._revive_controllers()
+        originals = {model.version: self._original(model) for model in self._old_models()}
+        held = {f"m{disk.machine}": disk.versions for disk in self.plan.workload.preload}
+        fill_disks({self._store(node): [originals[v] for v in held[node.name]] for node in self.agents})
+        os.sync()
+        for node in self.nodes:
+            os.truncate(self._log(node.name), 0)
+        for node in self.agents:
+            self._start(node, alone)
+        self._start_meters()
+
+    def burst(self, name: str, size: int | None, kill: list[str], limit: float) -> None:
+        if self.is_caller:
+            burst = Caller(self.plan, self.setup, self.work).burst(name, size, limit, "site" in kill)
+            (self.logs / f"{name}.burst.json.gz").write_bytes(gzip.compress(msgspec.json.encode(burst)))
+            counted = (each for each in burst.replicas if burst.troubles.get(each.site) != "lost")
+            waits = sorted((r.wait_s or math.inf) / self.plan.floor_s(burst.bytes, r.site) for r in counted)
+            figures = " ".join(f"{waits[int(share * (len(waits) - 1))]:.3f}" for share in (0, 0.5, 0.99, 1))
+            print(f"{name}: {len(waits)} replicas; least, median, p99, most: {figures}; {burst.troubles}")
+        elif kill:
+            self._strike(name, kill)
+
+    def check(self, name: str, size: int | None) -> None:
+        model = self.plan.newcomer(name, size)
+        folders = {node.name: self._store(node) / layout.copy_path(model.version) for node in self.agents}
+        logs = {node.name: self._log(node.name).read_text(errors="replace") for node in self.nodes}
+        self._save(
+            name, {"logs": logs, "copies": self._check_copies(dict(self.plan.contents(model)), folders)}
+        )
+
+    def torrent(self, name: str, at: float) -> None:
+        """Nothing is evicted, encrypted, synced or launched. A machine knows its site's, and some others."""
+        from bench.rivals import torrent_node
+
+        self.down()
+        model, rng = self.plan.newcomer(name), Random(name)
+        content = {"weights": b"".join(data for _, data in self.plan.contents(model))}
+        (seeded := self.work / "torrent/origin/model").mkdir(parents=True)
+        (seeded / "weights").write_bytes(content["weights"])
+        (torrent := self.work / "torrent/file").write_bytes(torrent_node.make_torrent(seeded))
+        swarm = {site: self.plan.of("agent", site)[:count] for site, count in self.plan.replicas.items()}
+        everyone = [node for nodes in swarm.values() for node in nodes]
+        stay_s = TORRENT_FLOORS * max(self.plan.floor_s(model.bytes, site) for site in swarm)
+        self._start_meters()
+        running = {}
+        for node in (*self.plan.of("origin"), *everyone):
+            own = swarm.get(node.site, ()) if len(swarm) > 1 else ()
+            count = math.ceil(torrent_node.PEERS / max(1, len(own)))
+            peers = {*own, *rng.sample(everyone, min(count, len(everyone)))} - {node}
+            if node in self.nodes:
+                verb = "seed" if node.role == "origin" else "fetch"
+                command = [verb, torrent, self.work / "torrent" / node.name, "--at", at, "--stay", stay_s]
+                command += ["--listen", f"{node.inner_address}:{node.port + TORRENT_PORT}"]
+                command += ["--link", self.plan.wan_bytes_per_s(node.site) or node.link_bytes_per_s]
+                command += ["--swarm", *(peer.address(TORRENT_PORT) for peer in peers)]
+                self._log(node.name).write_bytes(b"")
+                running[node.name] = self._spawn(node.name, "bench.rivals.torrent_node", *command)
+        for process in running.values():
+            process.wait()
+        folders = {each: self.work / "torrent" / each / "model" for each in running if each != "origin"}
+        logs = {each: self._log(each).read_text(errors="replace") for each in running}
+        copies = self._check_copies(content, folders)
+        self._save(name, {"logs": logs, "copies": copies, "torrent_at": at, "bytes": model.bytes})
+        shutil.rmtree(self.work / "torrent")
+
+    def down(self) -> None:
+        for space in (*(node.name for node in self.nodes), *self.routers):
+            wiring.kill_all_in(space)
+        for router in self.routers:
+            wiring.set_uplink(router, True)
+
+    def _start(self, node: Node, alone: bool = False) -> None:
+        options = {"--dir": self.work / node.name}
+        if node.role == "agent":
+            options |= {
+                "--join": ",".join(each.address() for each in self.plan.of("controller", node.site)),
+                "--name": node.name,
+                "--rack": node.rack,
+                "--host": node.host,
+                "--port": node.port,
+                "--gateway": node.address(2) if node.is_gateway and not alone else "off",
+                "--gpus": self.plan.workload.fleet.gpus,
+                "--disk": self.plan.workload.fleet.disk_bytes,
+                "--runtimes": self.work / "runtimes/runtimes.toml",
+            }
+        self._spawn(node.name, "weightline", node.role, *(f"{k}={v}" for k, v in options.items()))
+
+    def _spawn(self, space: str, module: str, *arguments: object) -> subprocess.Popen:
+        command = [*wiring.inside(space), sys.executable, "-m", module, *map(str, arguments)]
+        with self._log(space).open("a") as log:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            return subprocess.Popen(command, **streams, start_new_session=True)
+
+    def _start_meters(self) -> None:
+        (self.work / "struck").write_text("")
+        for router in self.routers:
+            wiring.kill_all_in(router)
+            self._log(router).write_bytes(b"")
+            self._spawn(router, "bench.real_machines.meter")
+
+    def _revive_controllers(self) -> None:
+        """A site that died in mid-burst must not take that burst up again."""
+        struck = (self.work / "struck").read_text().split() if (self.work / "struck").exists() else ()
+        for node in self.nodes:
+            if node.role == "controller" and node.name in struck:
+                wiring.set_uplink(wiring.router_of(node), True)
+                self._start(node)
+                with client_of(self.setup, node.site) as client:
+                    until(f"{node.site} to stop", lambda client=client: stop_all(client))
+
+    def _strike(self, name: str, kill: list[str]) -> None:
+        version, machines = f"{name}:1", self.plan.of("agent")
+        drawn = Random(name).sample(machines, round(KILLED_SHARE * len(machines)) * ("machines" in kill))
+        victims = [node for node in drawn if node in self.nodes]
+        controllers = [node for node in self.nodes if node.role == "controller"]
+        if not (victims or controllers):
+            return
+        with client_of(self.setup, self.first_site) as first:
+            until(version, lambda: first.get_version(version))
+            saved = first.get_version(version)
+        at = saved.published_at + QUIET_S + self.plan.floor_s(saved.bytes, self.first_site) / 2
+        clients = {node: client_of(self.setup, node.site) for node in controllers}
+        before = {node: _flows(client) for node, client in clients.items() if "site" in kill}
+        time.sleep(max(0, at - LOOK_AHEAD_S - time.time()))
+        routers = []
+        for node, client in clients.items():
+            is_first = node.site == self.first_site
+            if "leader" in kill and is_first and node.name.endswith(f"-{client.cluster().leader}"):
+                victims.append(node)
+            if "site" in kill and node.site == _top_feeder(before[node], _flows(client), saved.bytes):
+                victims += (each for each in self.nodes if each.site == node.site)
+                routers.append(wiring.router_of(node))
+        time.sleep(max(0, at - time.time()))
+        for router in routers:
+            wiring.set_uplink(router, False)
+        for node in victims:
+            wiring.kill_all_in(node.name)
+        (self.work / "struck").write_text(" ".join(node.name for node in victims))
+
+    def _check_copies(self, content: dict[str, bytes], folders: dict[str, Path]) -> dict[str, bool]:
+        """For each machine that has a copy, whether it has just the right files."""
+        expected = {path: hashlib.sha256(data).digest() for path, data in content.items()}
+        return {
+            name: expected
+            == {path.name: hashlib.sha256(path.read_bytes()).digest() for path in folder.iterdir()}
+            for name, folder in folders.items()
+            if folder.exists()
+        }
+
+    def _save(self, name: str, record: dict[str, object]) -> None:
+        record |= {
+            "cores": len(os.sched_getaffinity(0)),
+            "struck": (self.work / "struck").read_text().split(),
+            "processor_s": {node.name: _processor_s(node.name) for node in self.nodes},
+            "meters": {site: self._log(router).read_text() for router, site in self.routers.items()},
+        }
+        (self.logs / f"{name}.{self.me}.host.json.gz").write_bytes(gzip.compress(json.dumps(record).encode()))
+
+    def _old_models(self) -> Iterable[Model]:
+        names = {node.name for node in self.agents}
+        held = {
+            v for disk in self.plan.workload.preload if f"m{disk.machine}" in names for v in disk.versions
+        }
+        return (model for model in self.plan.workload.models if model.version in held)
+
+    def _original(self, model: Model) -> Original:
+        folder, files, lists = self.work / "originals" / model.version, [], {}
+        for path in sorted(folder.iterdir()):
+            data = path.read_bytes()
+            chunk_list = chunks.hash_chunks(data, chunk_bytes := chunks.chunk_bytes_for(len(data)))
+            lists[digest := chunks.digest_of(chunk_list)] = chunk_list
+            files.append(
+                FileEntry(path.name, len(data), hashlib.sha256(data).hexdigest(), chunk_bytes, digest)
+            )
+        return Original(Manifest(MANIFEST_FORMAT, model.version, tuple(files)), folder, lists)
+
+    def _store(self, node: Node) -> Path:
+        return self.work / node.name / "store"
+
+    def _log(self, space: str) -> Path:
+        return self.work / f"{space}.log"
+
+
+def _flows(client: Client) -> dict[str, tuple[int, int]]:
+    """What each site has had from the origin, and has sent."""
+    return {site.name: (site.received_from.get("origin", 0), site.sent_bytes) for site in client.sites()}
+
+
+def _top_feeder(before: dict[str, tuple[int, int]], now: dict[str, tuple[int, int]], size: int) -> str | None:
+    """The first by name of the sites that read the origin and feed others."""
+    busy = (s for s in now if all(b - a > size / 20 for a, b in zip(before[s], now[s], strict=True)))
+    return min(busy, default=None)
+
+
+def _processor_s(space: str) -> float:
+    """Of the processes that still run there."""
+    total = 0.0
+    for pid in subprocess.check_output(["ip", "netns", "pids", space]).split():
+        with suppress(psutil.Error):
+            total += sum(psutil.Process(int(pid)).cpu_times()[:2])
+    return round(total, 2)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    for name in ("setup", "me", "work", "logs"):
+        parser.add_argument(name, type=str if name == "me" else lambda text: Path(text).absolute())
+    commands = parser.add_subparsers(dest="step", required=True)
+    steps = {name: commands.add_parser(name) for name in ("up", "fill", "burst", "check", "torrent", "down")}
+    steps["fill"].add_argument("--alone", action="store_true")
+    for name in ("burst", "check", "torrent"):
+        steps[name].add_argument("name")
+    for name in ("burst", "check"):
+        steps[name].add_argument("--size", type=int, help="in bytes, if not the workload's")
+    steps["burst"].add_argument("--kill", nargs="+", default=[], choices=("machines", "leader", "site"))
+    steps["burst"].add_argument("--limit", type=float, default=150, help="seconds until it is given up")
+    steps["torrent"].add_argument("at", type=float)
+    options = vars(parser.parse_args())
+    host = Host(*(options.pop(name) for name in ("setup", "me", "work", "logs")))
+    getattr(host, options.pop("step"))(**options)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,163 @@
+"""Makes the folder that every host of a trial needs: where each node runs, and the clusters' keys.
+
+    python -m bench.real_machines.plan SETUP thousand --hosts h0 h1 ... --set machines=1080 busy_share=0.926
+    python -m bench.real_machines.plan SETUP hundred-sites --hosts h0@eu h1@eu h2@us ...
+
+The first host gets the origin, and asks for the bursts. With one site, the next three get a controller each,
+and the rest share the machines. With several, each site lies on one host, in that host's region.
+"""
+
+import argparse
+import ast
+import dataclasses
+import secrets
+from collections import Counter
+from collections.abc import Iterator
+from itertools import cycle
+from pathlib import Path
+from random import Random
+
+import msgspec
+from blake3 import blake3
+
+from weightline.common import config
+from weightline.install.initialise import initialise
+from weightline.lab.workloads.model import Model, StartEvent, Workload
+from weightline.lab.workloads.named import RECIPES
+from weightline.lab.workloads.parts import make_model
+from weightline.records.sites import Site
+
+FIRST_PORT, PORTS = 7400, 10
+"""A host forwards so many of its ports to each of its nodes."""
+ONLY_SITE, ORIGIN = "main", "origin"
+
+
+class Node(msgspec.Struct, frozen=True):
+    name: str
+    role: str
+    site: str
+    host: str
+    slot: int
+    """Its number on that host."""
+    link_bytes_per_s: float | None = None
+    rack: str = ""
+    is_gateway: bool = False
+
+    @property
+    def port(self) -> int:
+        return FIRST_PORT + PORTS * self.slot
+
+    def address(self, offset: int = 0) -> str:
+        return f"{self.host}:{self.port + offset}"
+
+    @property
+    def inner_address(self) -> str:
+        return f"198.18.0.{self.slot + 1}"
+
+
+class Plan(msgspec.Struct):
+    workload: Workload
+    nodes: list[Node]
+    secret: bytes
+    """From it every host makes the same fresh files."""
+
+    @classmethod
+    def load(cls, setup: Path) -> "Plan":
+        return msgspec.json.decode((setup / "plan.json").read_bytes(), type=cls)
+
+    def of(self, role: str, site: str | None = None) -> list[Node]:
+        return [node for node in self.nodes if node.role == role and site in (None, node.site)]
+
+    @property
+    def replicas(self) -> dict[str, int]:
+        """By site, beginning with the one that publishes."""
+        asked = {e.site or ONLY_SITE: e.replicas for e in self.workload.events if isinstance(e, StartEvent)}
+        return {node.site: asked[node.site] for node in self.of("controller")}
+
+    def wan_bytes_per_s(self, site: str) -> float | None:
+        return next((each.wan_bytes_per_s for each in self.workload.fleet.sites if each.name == site), None)
+
+    def floor_s(self, size: int, site: str) -> float:
+        return size / self.workload.fleet.path_bytes_per_s(None if site == ONLY_SITE else site)
+
+    def newcomer(self, name: str, size: int | None = None) -> Model:
+        like = self.workload.models[-1]
+        return make_model(f"{name}:1", size or like.bytes, like.gpus, Random(name), 0)
+
+    def contents(self, model: Model) -> Iterator[tuple[str, bytes]]:
+        for file in model.files:
+            yield file.path, blake3(str(file.content).encode(), key=self.secret).digest(file.bytes)
+
+    def write(self, model: Model, folder: Path) -> Path:
+        folder.mkdir(parents=True, exist_ok=True)
+        for path, data in self.contents(model):
+            (folder / path).write_bytes(data)
+        return folder
+
+
+def place(workload: Workload, hosts: list[str]) -> list[Node]:
+    fleet, nodes, slots = workload.fleet, [], Counter[str]()
+
+    def add(name: str, role: str, site: str, host: str, *rest: object) -> None:
+        nodes.append(Node(name, role, site, host, slots[host], *rest))
+        slots[host] += 1
+
+    add(ORIGIN, "origin", ORIGIN, hosts[0], fleet.origin_bytes_per_s)
+    if not fleet.sites:
+        for number, host in enumerate(hosts[1:4]):
+            add(f"{ONLY_SITE}-c{number}", "controller", ONLY_SITE, host)
+        for index, host in zip(range(fleet.machines), cycle(hosts[4:])):
+            add(f"m{index}", "agent", ONLY_SITE, host, fleet.link_bytes_per_s, f"r{index % fleet.racks}")
+    for site in fleet.sites:
+        host = min(hosts[1:], key=slots.__getitem__)
+        add(f"{site.name}-c0", "controller", site.name, host)
+        for number, index in enumerate(site.indexes):
+            rack, is_gateway = f"r{index % fleet.racks}", site.gateways is None or number < site.gateways
+            add(f"m{index}", "agent", site.name, host, site.link_bytes_per_s, rack, is_gateway)
+    return nodes
+
+
+def install(plan: Plan, setup: Path, regions: dict[str, str]) -> None:
+    """As `weightline init` does, with no rate given but a site's own link. The sites need no invitations."""
+    origin: str | Path = plan.of("origin")[0].address()
+    fleet, records = secrets.token_hex(8), []
+    for site in plan.replicas:
+        controllers, settings = plan.of("controller", site), {}
+        if site != ONLY_SITE:
+            region = regions[controllers[0].host] or None
+            settings = {"site": site, "region": region, "wan_bytes_per_s": plan.wan_bytes_per_s(site)}
+        initialise(setup / site, [node.address() for node in controllers], origin, {}, **settings)
+        if settings:
+            authority = (setup / site / "c0/credentials/ca.pem").read_text()
+            addresses = tuple(node.address(1) for node in controllers)
+            records.append(Site(site, region or "", False, False, authority, addresses, fleet=fleet))
+            origin = setup / records[0].name / "c0"
+    mirror = None
+    for record in records:
+        path = setup / record.name / "c0" / config.CONFIG_NAME
+        table = msgspec.toml.decode(path.read_bytes())
+        mirror = mirror or table["mirror"]
+        path.write_bytes(msgspec.toml.encode(table | {"sites_file": "sites.json", "mirror": mirror}))
+        path.with_name("sites.json").write_bytes(msgspec.json.encode(records))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("setup", type=Path, help="a new folder")
+    parser.add_argument("workload", help="the name of a cold burst, in one site or in many")
+    parser.add_argument("--hosts", nargs="+", required=True, metavar="HOST[@REGION]")
+    parser.add_argument("--set", nargs="+", default=(), metavar="FIELD=VALUE", help="changes the workload")
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
+    changes = {name: ast.literal_eval(value) for name, value in (each.split("=") for each in options.set)}
+    generator = dataclasses.replace(RECIPES[options.workload], **changes)
+    workload = generator.generate(options.workload, Random(options.seed))
+    regions = dict(host.partition("@")[::2] for host in options.hosts)
+    plan = Plan(workload, place(workload, list(regions)), secrets.token_bytes(32))
+    install(plan, options.setup, regions)
+    (options.setup / "plan.json").write_bytes(msgspec.json.encode(plan))
+    print(f"{len(plan.nodes)} nodes, {sum(plan.replicas.values())} replicas")
+
+
+if __name__ == "__main__":
+    main()
