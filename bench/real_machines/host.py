@@ -233,7 +233,7 @@ class Host:
 
     def _save(self, name: str, record: dict[str, object]) -> None:
         record |= {
-            "cores": len(os.sched_getaffinity(0)),
+            "cores": os.cpu_count(),
             "struck": (self.work / "struck").read_text().split(),
             "processor_s": {node.name: _processor_s(node.name) for node in self.nodes},
             "meters": {site: self._log(router).read_text() for router, site in self.routers.items()},

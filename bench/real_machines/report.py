@@ -46,7 +46,7 @@ class Run:
             json.loads(gzip.decompress(p.read_bytes())) for p in logs.rglob(f"{name}.*.host.json.gz")
         ]
         self.logs = {node: entries(text) for host in self.hosts for node, text in host["logs"].items()}
-        self.meters = [(s, entries(text), h) for h in self.hosts for s, text in h["meters"].items()]
+        self.meters = [(s, entries(text), h) for h in self.hosts for s, text in h["meters"].items() if text]
         self.nodes = {node.name: node for node in plan.nodes}
         self.struck = {node for host in self.hosts for node in host["struck"]}
         found = next(logs.rglob(f"{name}.burst.json.gz"), None)
