@@ -54,13 +54,12 @@ The mirror, the backup and the machines are the same in both. The first must sta
 | Ask the machines | They keep no retirements. They could be handed the time of the latest, which would tell the histories apart if one had heard it. But an acknowledgement cannot wait for a machine, so the refusal would have to stay |
 | **Write to the mirrors that answer before the acknowledgement, read all of them in a recovery, and refuse the promotion with the time of the mirror's last list** | Built. Only the operator knows what was done after that time |
 
-The refusal comes only in a site that was restored and promotes. A further site that lost its catalog at the same time gets no warning, and nor does a restore on an origin that was given an empty folder.
-Their retirements and purges are known to the other sites, if there are any.
+At first the refusal came only in a site that was restored and promoted. A further site that lost its catalog, and a restore on an origin that was given an empty folder, [now stop too](bugs/restore_trusts_an_origin_that_only_a_mirror_filled.md).
 
 ## The check of this argument
 
 A model that wrote none of it agreed with the first three pairs of histories. It corrected one claim, that a deployment could not state a digest.
 
 Another checked the fourth, and agreed that it holds for an acknowledgement that no surviving node has heard. It corrected the row on machines.
-The two missing warnings are not inherent, and have not been built.
+The two missing warnings were not inherent, and have been built since.
 It did not agree that [old copies of all folders](bugs/old_folders_accept_revoked_tokens.md) must undo revocations for good. That is inherent only until the origin answers.

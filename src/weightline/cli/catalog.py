@@ -147,15 +147,20 @@ def accept_loss(
 
 
 @catalog.command
-def recover_versions(*, all: Flag = False, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+def recover_versions(
+    *, all: Flag = False, force: Flag = False, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
     """Save again the versions that only the origin remembers. After a restore this happens by itself.
 
     Parameters
     ----------
     all
         Also save those of other clusters on the same origin, such as a lost one that left no backup.
+    force
+        Go on although the origin's records were lost with the catalog. Then repeat the latest retirements,
+        purges and revocations.
     """
-    _print_generation(_connect(cluster).recover_versions(all=all), json)
+    _print_generation(_connect(cluster).recover_versions(all=all, force=force), json)
 
 
 @catalog.command

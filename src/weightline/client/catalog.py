@@ -113,10 +113,11 @@ class CatalogClient(Client):
 
         return self._go_on_without(without, send)
 
-    def recover_versions(self, *, all: bool = False) -> views.NewGeneration:
-        """`all` also saves the versions of other clusters on the same origin."""
+    def recover_versions(self, *, all: bool = False, force: bool = False) -> views.NewGeneration:
+        """`all` also saves other clusters' versions. `force` goes on without the origin's lost records."""
         self.catalog()
-        path = "/v1/catalog/recover-versions" + "?all=true" * all
+        query = "&".join(["all=true"] * all + ["force=true"] * force)
+        path = f"/v1/catalog/recover-versions?{query}".removesuffix("?")
         return self.call("POST", path, views.NewGeneration, timeout_s=LONG_CALL_S, hedge_s=LONG_CALL_S)
 
     def replace_controller(self, old: str, new: views.ReplacementBody) -> views.CatalogView:

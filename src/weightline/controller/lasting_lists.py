@@ -18,6 +18,8 @@ from weightline.sites.calls import MAX_BODY_BYTES
 from weightline.sites.peers import ask_any
 
 _LISTINGS = 10
+_COPIED = "mirrored_"
+"""Keeps a mirror's lists apart from those that a restored catalog writes once it has been promoted."""
 _COPIES = 2
 """A cluster may have only one controller, and one damaged object must not undo a revocation."""
 
@@ -52,9 +54,15 @@ class LastingLists:
 
     async def copy_to(self, mirror: Bucket, controller: str, facts: Lasting) -> None:
         """For a promotion. It costs one listing while nothing has changed."""
-        folder, copied = f"{layout.CATALOGS}/{facts.cluster}/{controller}", self._copied.get(mirror)
+        folder, copied = f"{layout.CATALOGS}/{facts.cluster}/{_COPIED}{controller}", self._copied.get(mirror)
         if not (copied and copied[0] is facts and copied[1] == (await mirror.sizes(folder)).keys()):
             self._copied[mirror] = facts, await self.at(mirror)._write(folder, facts)
+
+    async def copied_at(self, clusters: Collection[str]) -> float:
+        """When this store last got one of their lists as a mirror, or 0."""
+        keys = [k for each in clusters for k in await whole_sizes(self._bucket, f"{layout.CATALOGS}/{each}")]
+        ids = (layout.id_in(key) for key in keys if key.split("/")[3].startswith(_COPIED))
+        return max(map(layout.made_at, filter(None, ids)), default=0.0)
 
     def at(self, store: Bucket) -> "LastingLists":
         lists = shallow_copy(self)

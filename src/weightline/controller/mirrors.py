@@ -149,6 +149,8 @@ class Mirrors:
         is_new = all(each.id != mirror.id for each in self.in_use)
         if is_new and (recalled := await self._check(self._stores.open(mirror))):
             return recalled
+        if is_new:
+            await core.recovery.vouch_for_list()
         await core.submit(RecordStores((mirror,)), key)
         # Its settings must be open to change while the origin is gone, and a restore may undo them.
         await (core.recovery.secure() if is_new else core.recovery.try_to_secure())

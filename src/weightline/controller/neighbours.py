@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 from weightline.etcd.lasting import Lasting
 from weightline.origin import neighbours
-from weightline.origin.neighbours import OUTLIVED, TAKEN_OVER, key_of
+from weightline.origin.neighbours import LISTED, OUTLIVED, TAKEN_OVER, key_of
 from weightline.origin.tasks import in_parallel
 
 if TYPE_CHECKING:
@@ -39,6 +39,8 @@ async def _tell(core: "Core", told: set[str]) -> None:
     heirs = facts[TAKEN_OVER].get(cluster, set()) - facts[OUTLIVED].get(cluster, set())
     for heir in sorted(heirs):
         await bucket.put(key_of(cluster, OUTLIVED, heir), b"")
+    if core.recovery.epoch not in facts[LISTED].get(cluster, ()):
+        await core.recovery.vouch_for_list()
     if takeovers := {key_of(lost, TAKEN_OVER, cluster) for lost in catalog.predecessors if lost} - told:
         told |= {
             key_of(lost, TAKEN_OVER, cluster) for lost in await neighbours.inherited_by(bucket, [cluster])

@@ -10,7 +10,6 @@ import logging
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from datetime import UTC, datetime
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -103,6 +102,8 @@ class Promotion:
             except Gone:
                 raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{mirror.url} answers 404") from None
         await core.submit(RecordStores((mirror,)))
+        if force:
+            await core.recovery.accept_lost_facts()
         if problem := await self._tell_majority(mirror):
             raise _unfinished(f"{name} is now the origin, but {problem}; repeat this once they can")
         await core.recovery.try_to_secure()  # The mark is what lasts.
@@ -136,16 +137,7 @@ class Promotion:
         if lacking := await self._count_lacking(store):
             losses.append(f"it lacks {lacking} versions, which would have to be published again")
         if self._catalog.state.deleted_deployments.awaits_facts:
-            # Nothing that is left can tell whether the mirror was away while the lost catalog went on.
-            lists = await whole_sizes(store.bucket, f"{layout.CATALOGS}/{self._catalog.cluster}")
-            at = max(map(layout.made_at, filter(None, map(layout.id_in, lists))), default=0.0)
-            since = (
-                f"after {datetime.fromtimestamp(at, UTC):%Y-%m-%dT%H:%M:%SZ}" if at else "since the backup"
-            )
-            losses.append(
-                f"the catalog was lost too, so what was retired, purged or revoked {since} may come back, "
-                "and would have to be repeated"
-            )
+            losses.append(await self._core.recovery.what_may_return([store]))
         return losses
 
     async def _count_lacking(self, store: MirrorStore) -> int:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
+from datetime import UTC, datetime
 from functools import reduce
 from itertools import filterfalse, islice
 from time import monotonic
@@ -324,7 +325,8 @@ class Recovery:
             if self._origin.promoted is not promoted or _ids(self._mirrors_to_ask()) - _ids(mirrors):
                 return await self.recover(of_all)
             awaited = [] if self.is_drill else silent
-            if not (self._is_guest or awaited):
+            doubt = await self._doubt_of_facts(stores) if mirrors and not (awaited or self.is_drill) else ""
+            if not (self._is_guest or awaited or doubt):
                 await self._end_wait_for_facts(generation, facts)
             await self._repeat(_commands_to_keep(facts, catalog.state))
             if catalog.recovering:
@@ -335,12 +337,54 @@ class Recovery:
                     "backup; bring it back, or run `weightline mirror remove` if it never was"
                 )
                 raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
+            if doubt:
+                remedy = "run `weightline catalog recover-versions --force` to go on all the same"
+                raise WeightlineError(Code.CONFLICT, f"{doubt}; {remedy}", "facts_lost")
             await operations.end_recovery(catalog, generation)
         except WeightlineError as error:
             self._problem = str(error)
             raise
         self._problem = ""
         return [each.claim.manifest.version for each in foreign if not (of_all or each.purged)]
+
+    @property
+    def epoch(self) -> str:
+        return str(self._origin.promoted.epoch if self._origin.promoted else 0)
+
+    async def _awaited_clusters(self) -> set[str]:
+        """Those whose lists a restored catalog must read."""
+        return set(self._catalog.predecessors) - await self._inherited() - {""} or {self._catalog.cluster}
+
+    async def _doubt_of_facts(self, stores: list[Origin]) -> str:
+        """An emptied or promoted origin has only what a mirror had, until an open catalog has told it all."""
+        if self._catalog.state.deleted_deployments.awaits_facts:
+            listed = (await neighbours.read(self._origin.bucket))[neighbours.LISTED]
+            if any(self.epoch not in listed.get(each, ()) for each in await self._awaited_clusters()):
+                return await self.what_may_return(stores)
+        return ""
+
+    async def what_may_return(self, stores: list[Origin]) -> str:
+        """Nothing that is left can tell whether the mirrors were away while the lost catalog went on."""
+        clusters = {self._catalog.cluster, *self._catalog.predecessors} - {""}
+        at = max(await in_parallel(lambda store: self._lists.at(store.bucket).copied_at(clusters), stores))
+        since = f"after {datetime.fromtimestamp(at, UTC):%Y-%m-%dT%H:%M:%SZ}" if at else "since the backup"
+        return (
+            f"the origin's records are lost and the catalog was lost too, so what was retired, purged or "
+            f"revoked {since} may come back, and would have to be repeated"
+        )
+
+    async def vouch_for_list(self) -> None:
+        """Tells a later restore that the origin's list is not just what a mirror had."""
+        if not self._catalog.recovering:
+            key = neighbours.key_of(self._catalog.cluster, neighbours.LISTED, self.epoch)
+            await self.secure()
+            await self._origin.bucket.put(key, b"")
+
+    async def accept_lost_facts(self) -> None:
+        """Records the operator's word that the lists which are left are all that there will be."""
+        if self._catalog.state.deleted_deployments.awaits_facts and not self._is_guest:
+            for each in await self._awaited_clusters():
+                await self._origin.bucket.put(neighbours.key_of(each, neighbours.LISTED, self.epoch), b"")
 
     def _mirrors_to_ask(self) -> list[Mirror]:
         """Any may have become the origin since the backup, or have what the origin has lost."""

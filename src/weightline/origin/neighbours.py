@@ -15,6 +15,8 @@ CLUSTERS = f"{layout.FORMAT}/clusters"
 TAKEN_OVER = "taken-over-by"
 OUTLIVED = "at-work-after"
 """The id of its heir follows each of these two."""
+LISTED = "listed"
+"""This store has had the cluster's whole list of facts while it was the origin. Its epoch follows."""
 REMOVED = "removed"
 """This one is about a fleet. The name and tenure of a site follow it."""
 

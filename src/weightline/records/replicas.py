@@ -72,6 +72,8 @@ class RestoreQuery(Body):
 class RecoverQuery(Body):
     all: bool = False
     """Also save the versions that only other clusters on this origin have saved."""
+    force: bool = False
+    """Go on although the origin's records were lost with the catalog, which may undo recent retirements."""
 
 
 class AcceptLossBody(Body):

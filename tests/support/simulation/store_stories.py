@@ -21,7 +21,7 @@ from tests.support.simulation.purge_stories import _cluster, _purge, _save
 from tests.support.simulation.storage import MemoryStore
 from tests.support.simulation.world import play
 from weightline.common.chunks import digest_of, hash_chunks
-from weightline.controller.api import mirrors, versions
+from weightline.controller.api import catalog, mirrors, versions
 from weightline.controller.leader import scrub, upkeep
 from weightline.controller.submitter import Submitter
 from weightline.origin import layout
@@ -29,6 +29,7 @@ from weightline.records.catalog import AWAITING_FACTS
 from weightline.records.commands import CreateStarts, HearRulings, SetTeam
 from weightline.records.mirrors import MirrorBody
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.replicas import RecoverQuery
 from weightline.records.starts import StartSpec
 from weightline.records.views import FileView, VersionBody
 
@@ -325,6 +326,58 @@ async def a_restored_catalog_says_what_a_promotion_may_undo(world: WithMirror, a
     assert retired_at - 60 < since.timestamp() <= retired_at
 
 
+async def _recover(site: SimulatedSite, force: bool = False) -> None:
+    await site.call(lambda api: catalog.recover_versions(api, RecoverQuery(force=force)))
+
+
+async def _retire_past_the_mirror(world: WithMirror, site: SimulatedSite) -> tuple[bytes, float]:
+    """Returns a backup from before, and the time. No other site hears of it, and the site is then lost."""
+    await _save_in_both(world, site)
+    backup, world.mirror.is_away = await site.back_up(), True
+    world.fleet.cut(site.name, origin=False)
+    await asyncio.sleep(15)
+    retired_at = site.leader.core.now()
+    await site.call(lambda api: versions.retire_version(api, "m:1", versions.ForceQuery(True), None))
+    site.kill()
+    world.fleet.heal()
+    world.mirror.is_away, world.mirror.delay_s = False, lambda: 0.002
+    return backup, retired_at
+
+
+async def _waits_for_the_operator(site: SimulatedSite, backup: bytes, retired_at: float) -> None:
+    for _ in range(2):  # What the first restore has written must not pass for the lost records.
+        await _restore_on_new_hosts(site, backup)
+        await asyncio.sleep(30)
+        assert await _why_it_does_not_start(site, "m:1") == AWAITING_FACTS.cause
+    assert "recover-versions --force" in str(site.leader.core.recovery.notices())
+    with pytest.raises(WeightlineError, match="retired, purged or revoked after") as refusal:
+        await _recover(site)
+    since = datetime.fromisoformat(re.findall(r"after (\S+)", str(refusal.value))[0])
+    assert retired_at - 60 < since.timestamp() <= retired_at
+    await _recover(site, force=True)
+    await asyncio.sleep(30)
+    await _restore_on_new_hosts(site, backup)
+    await asyncio.sleep(30)
+    assert site.is_whole, "the operator is asked again"
+
+
+@story
+async def a_restore_on_an_emptied_origin_says_what_it_may_undo(world: WithMirror, a: SimulatedSite) -> None:
+    lost = await _retire_past_the_mirror(world, a)
+    world.store.objects.clear()
+    await _waits_for_the_operator(a, *lost)
+
+
+@story
+async def so_does_a_site_that_is_restored_after_a_promotion(world: WithMirror, a: SimulatedSite) -> None:
+    b, _ = [await world.fleet.add(name, REGION, machines=0, invited_by="a") for name in "bc"]
+    lost = await _retire_past_the_mirror(world, b)
+    world.store.is_away = True
+    await asyncio.sleep(10)
+    await _promote(a, force=True)
+    await _waits_for_the_operator(b, *lost)
+
+
 @story
 async def a_restore_on_an_emptied_origin_learns_from_the_mirror(world: WithMirror, a: SimulatedSite) -> None:
     await _save_in_both(world, a)
@@ -335,6 +388,8 @@ async def a_restore_on_an_emptied_origin_learns_from_the_mirror(world: WithMirro
     a.kill()
     world.store.objects.clear()
     await _restore_on_new_hosts(a, backup)
+    assert await _why_it_does_not_start(a, "m:1") == AWAITING_FACTS.cause and a.state.versions["m:1"].retired
+    await _recover(a, force=True)
     assert await _why_it_does_not_start(a, "m:1") == Code.VERSION_RETIRED
     await asyncio.sleep(60)
     assert (await _view(a, "later:1")).mirrored

@@ -188,6 +188,8 @@ async def recover_versions(api: Api, query: views.RecoverQuery) -> views.NewGene
     """Save again the versions that only the origin remembers. After a restore this happens by itself."""
     await api.catch_up()
     before = set(api.state.versions)
+    if query.force:
+        await api.core.recovery.accept_lost_facts()
     foreign = await api.core.recovery.recover(query.all)
     notice = (
         f"{len(foreign)} versions at the origin are other clusters' ({', '.join(foreign[:3])}); "
