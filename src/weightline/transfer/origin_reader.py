@@ -37,6 +37,12 @@ T = TypeVar("T")
 
 MEMORY_BYTES = 1200 * 1024**2
 """The most memory that all reads hold together. It covers 0.4 s at 25 Gbit/s."""
+LEAST_ROOM_BYTES = 64 * 1024**2
+ROOM_S, ROOM_ANSWERS, ROOM_RANGES = 0.25, 12, 2
+"""Within those, all reads hold what the link brings in that time, or in so many quickest answers or ranges.
+
+The usual times would not do, since they grow with the reads that wait for this process.
+"""
 MAX_READS = 320
 """The most reads in flight. Each has a connection, with buffers in the origin's client."""
 PROOF_READS = 16
@@ -193,10 +199,11 @@ class OriginReader:
                 wake()
         self._announced_bytes_per_s = min(self._announced_bytes_per_s, rate)
 
-    def book(self, count: int) -> int:
+    def book(self, count: int, is_owed: bool = False) -> int:
         """Reserves memory for a read. Returns what to release afterwards, or 0 if there is no room."""
         with self._lock:
-            if self._reads == MAX_READS or self._bytes + count > MEMORY_BYTES:
+            room_bytes = min(self._room_bytes(), MEMORY_BYTES)
+            if not is_owed and (self._reads >= MAX_READS or self._bytes + count > room_bytes):
                 return 0
             self._reads += 1
             self._bytes += count
@@ -206,6 +213,12 @@ class OriginReader:
         with self._lock:
             self._reads -= booked > 0
             self._bytes -= booked
+
+    def _room_bytes(self) -> float:
+        if (bucket := self.origin.bucket).limit.is_scarce:
+            return MEMORY_BYTES
+        ahead_s = max(ROOM_S, ROOM_ANSWERS * bucket.quickest_answer_s, ROOM_RANGES * self.bodies.quickest_s)
+        return max(self.link_bytes_per_s * ahead_s, LEAST_ROOM_BYTES)
 
     def _examiner_of(self, store: Origin) -> Examiner:
         examiner = Examiner(store.bucket, store.copies, may_mark=False, ranges_at_once=PROOF_READS)

@@ -237,6 +237,7 @@ class OriginSource:
                 return
             # A stripe's thread is allowed one piece, so it gets on even while others have all the room.
             run = run if booked else run[:1]
+            booked = booked or self._reader.book(run[0].size, is_owed=True)
             for _ in run:
                 self._unsent.popleft()
             self._intake.add(job := self.mover.new_job(run))

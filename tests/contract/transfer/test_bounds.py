@@ -96,6 +96,26 @@ async def test_reads_of_the_origin_keep_to_their_room_and_all_finish(
     assert max(most) <= room + 6 * 65536
 
 
+@pytest.mark.parametrize(
+    "link_bytes_per_s, answer_s, range_s, room_mib",
+    [
+        (2**20, 0.01, 0.02, 64),
+        (2**29, 0.01, 0.02, 128),
+        (2**29, 0.125, 0.3, 768),
+        (2**29, 0.01, 0.5, 512),
+        (None, 0.25, 0.3, 1200),
+    ],
+)
+async def test_the_room_for_reads_is_what_the_link_needs_however_late_the_usual_answer(
+    rig: Rig, link_bytes_per_s: int | None, answer_s: float, range_s: float, room_mib: int
+) -> None:
+    reader = (await rig.machine(link_bytes_per_s=link_bytes_per_s)).transfers.context.origin_reader
+    for hedger, quickest_s in (reader.origin.bucket._hedger, answer_s), (reader.bodies, range_s):
+        hedger.usual_s = 5.0
+        hedger._took_s.extend([quickest_s, 5.0, 5.0])
+    assert sum(reader.book(8 * 2**20) for _ in range(200)) == room_mib * 2**20
+
+
 async def test_a_read_of_the_origin_that_is_lost_is_made_again(
     rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
 ) -> None:
