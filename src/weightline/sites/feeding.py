@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from weightline.policy.sites import flows
-from weightline.policy.sites.desk import TAKING_OVER_S, Desk, as_recorded, planner_of
+from weightline.policy.sites.desk import TAKING_OVER_S, TICK_S, Desk, as_recorded, planner_of
 from weightline.policy.sites.entrances import Entrances
 from weightline.records.crossings import Feed, Need, Offer
 from weightline.records.names import delta_name, is_delta, version_of
@@ -27,7 +27,6 @@ REPORT_EVERY_S = 0.5
 PLANNER_TIMEOUT_S = TAKING_OVER_S + 2.0
 PASSED_OVER_S = 10.0
 """A planner that has not answered is left alone for so long."""
-DESK_TICK_S = 0.05
 MOST_NEEDS = 512
 """Of one site at one planner. Any further fetches keep their own site's plan."""
 
@@ -159,7 +158,7 @@ class Feeding:
                 self._desk = Desk(self._all_holders)
             async with self._planned:
                 self._planned.notify_all()
-            await asyncio.sleep(DESK_TICK_S)
+            await asyncio.sleep(TICK_S)
 
     def _all_holders(self, version: str) -> dict[str, Offer]:
         me, holders = self._sites.me, self.holders(version)

@@ -9,13 +9,17 @@ from collections.abc import Hashable, Mapping
 from dataclasses import dataclass, field
 from zlib import crc32
 
+from msgspec.structs import replace
+
 from weightline.common.chunks import chunk_bytes_for
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.network import EFFICIENCY, ROUND_TRIPS_TO_BEGIN, Network, Origin
 from weightline.lab.workloads.fleet import ORIGIN, Fleet, Site, round_trips_s
 from weightline.lab.workloads.model import Model
 from weightline.lab.workloads.summary import Crossings
-from weightline.policy.sites.trees import SiteTrees, stripes_among_sites
+from weightline.policy.sites.desk import TICK_S, Desk
+from weightline.policy.sites.trees import stripes_among_sites
+from weightline.records import sites
 from weightline.records.crossings import Feed, Need, Offer, Outlet
 from weightline.records.names import version_of
 from weightline.records.plans import StripeState
@@ -58,6 +62,7 @@ class _Entry:
     stripe_bytes: float
     planned_at: float
     stripes: list[_Stripe] = field(default_factory=list)
+    feeds: tuple[Feed, ...] = ()
 
     @property
     def rate(self) -> float:
@@ -81,8 +86,10 @@ class Wan(Origin):
         self._by_site: dict[str, Network] = {}
         self._entries: dict[tuple[str, str], _Entry] = {}
         """By site and stream."""
-        self._trees: dict[str, tuple[SiteTrees, set[str]]] = {}
-        """By version, with the sites whose need it has heard."""
+        self._records = {site.name: sites.Site(site.name, site.region or "") for site in fleet.sites}
+        self._desk, self._awaits_plan = Desk(self._holders_of), False
+        self._heard: dict[tuple[str, str], Need] = {}
+        """By site and version."""
         self._crossed: defaultdict[tuple[str, str, str | None], float] = defaultdict(float)
         self._settled_at = self._planned_at = 0.0
         self._step_at = math.inf
@@ -129,7 +136,8 @@ class Wan(Origin):
             if all(stripe.done > _WHOLE_SHARE * before[key].stripe_bytes for stripe in before[key].stripes):
                 self._arrived_at[key] = now
         begun = any(self._planned_at < entry.planned_at <= now for entry in self._entries.values())
-        if begun or before.keys() - self._entries.keys() or now >= self._planned_at + _REPORT_S:
+        has_news = begun or self._awaits_plan or before.keys() - self._entries.keys()
+        if has_news or now >= self._planned_at + _REPORT_S:
             self._plan()
         lacking = [
             s for entry in self._entries.values() for s in entry.stripes if s.done < entry.stripe_bytes
@@ -142,7 +150,7 @@ class Wan(Origin):
             if each.rate
         ]
         due += [at for stripe in lacking for at in (stripe.flows_at, stripe.entry.planned_at) if at > now]
-        step_s = max(_LEAST_STEP_S, min([_REPORT_S, *(at - now for at in due)]))
+        step_s = max(_LEAST_STEP_S, min([TICK_S if self._awaits_plan else _REPORT_S, *(at - now for at in due)]))
         self._hold_behind_feeders(flowing, step_s)
         self._tell_networks()
         if any(not stripe.entry.is_proof or not stripe.rate for stripe in lacking):
@@ -169,7 +177,7 @@ class Wan(Origin):
 
     def _enter(self, site: str, stream: str) -> _Entry:
         if stream == _PROOFS:
-            pool = _Entry(site, "", True, math.inf, 0.0)
+            pool = _Entry(site, "", True, math.inf, 0.0, feeds=(Feed(),))
             pool.stripes = [_Stripe(pool, 0, 0.0, ORIGIN)]
             return pool
         flow = max(self._by_site[site].of_version[stream], key=lambda flow: flow.done)
@@ -183,27 +191,28 @@ class Wan(Origin):
         return entry
 
     def _plan(self) -> None:
+        """One desk stands in for all the sites that plan."""
         now = self._planned_at = self._clock.now
-        needy: defaultdict[str, dict[str, _Entry]] = defaultdict(dict)
+        needs: defaultdict[str, dict[str, Need]] = defaultdict(dict)
+        for (site, version), need in self._heard.items():
+            if (site, version) not in self._entries and not (network := self._by_site[site]).is_cut:
+                done = replace(need, stripes=(StripeState(0),) * len(need.stripes))
+                needs[site] |= {version: done} if self._holds(network, version) else {}
+        self._heard = {}
         for entry in self._entries.values():
             if not entry.is_proof and entry.planned_at <= now and self._can_send(entry.site, entry.version):
-                needy[entry.version][entry.site] = entry
-        before, self._trees = self._trees, {}
-        for version, entries in needy.items():
-            trees, heard = before.get(version) or (
-                SiteTrees(len(next(iter(entries.values())).stripes)),
-                set(),
-            )
-            holders = [n.site for n in self.networks if self._holds(n, version) and not n.is_cut]
-            for site in sorted({*heard, *trees.holders} - entries.keys()):
-                if site in holders:
-                    trees.hear(site, Need(0, (), self._offers[site]), now)
-                else:
-                    trees.leave(site)
-            for site, entry in entries.items():
-                trees.hear(site, self._need_of(entry), now)
-            trees.plan({site: self._offers[site] for site in holders}, now)
-            self._trees[version] = trees, set(entries)
+                need = self._need_of(entry)
+                needs[entry.site][entry.version] = self._heard[entry.site, entry.version] = need
+        interim = {site: self._desk.hear(self._records[site], each, now) for site, each in needs.items()}
+        self._desk.plan(now)
+        feeds = {site: self._desk.feeds(site, each) for site, each in needs.items()}
+        self._awaits_plan = any(version not in feeds[site] for site, version in self._heard)
+        for entry in self._entries.values():
+            if (entry.site, entry.version) in self._heard:
+                entry.feeds = (interim[entry.site] | feeds[entry.site]).get(entry.version, entry.feeds)
+
+    def _holders_of(self, version: str) -> dict[str, Offer]:
+        return {n.site: self._offers[n.site] for n in self.networks if self._holds(n, version) and not n.is_cut}
 
     def _need_of(self, entry: _Entry) -> Need:
         stripes = tuple(
@@ -234,18 +243,15 @@ class Wan(Origin):
     def _connect(self, stripe: _Stripe) -> bool:
         """Follows its feed as a receiver does. Returns whether bytes can come."""
         entry, now, stripe.rate = stripe.entry, self._clock.now, 0.0
-        trees = self._trees.get(entry.version)
-        feeds = (Feed(),) if entry.is_proof else trees[0].feeds.get(entry.site) if trees else None
-        if not feeds or self._by_site[entry.site].is_cut:
+        if not entry.feeds or self._by_site[entry.site].is_cut:
             return False
-        feed = feeds[stripe.number]
+        feed = entry.feeds[stripe.number % len(entry.feeds)]
         is_fed = stripe.source is not None and self._can_send(stripe.source, entry.version)
         stripe.unfed_since = math.inf if is_fed else min(stripe.unfed_since, now)
         if not is_fed and stripe.source and now < stripe.unfed_since + _NOTICE_LOSS_S:
             return False
-        may_pull = (
-            not feed.sources or stripe.source == ORIGIN or now >= stripe.unfed_since + feed.origin_after_s
-        )
+        is_planned = not (feed.sources or feed.origin_after_s)
+        may_pull = is_planned or stripe.source == ORIGIN or now >= stripe.unfed_since + feed.origin_after_s
         order = [*(o.site for o in feed.sources), *[ORIGIN] * may_pull, *(o.site for o in feed.last_resort)]
         source = next((site for site in order if self._can_send(site, entry.version)), None)
         if source != stripe.source:

@@ -19,6 +19,14 @@ _GROUPS = GroupsAmidTraffic(
     page_cache_bytes_per_s=_READS.page_cache_bytes_per_s,
     load=0.9,
 )
+_HUNDRED = SitesBurst(
+    "a cold burst in 100 sites, with an origin only twice as fast as one site's link",
+    sites=100,
+    machines=240,
+    model_bytes=16 * 10**6,
+    link_bytes_per_s=2e6,
+    wan_bytes_per_s=(1e6, 1e6),
+)
 _LAB = MixedTraffic(
     "mixed traffic for a local cluster: 64 machines, about 4 minutes",
     machines=64,
@@ -202,13 +210,19 @@ RECIPES: dict[str, ColdBurst | MixedTraffic | SitesBurst | SitesTraffic | Releas
     ),
     "sites-one-dies": SitesBurst("the same, where the fastest site loses power halfway", twist="one-dies"),
     "sites-cut-off": SitesBurst("two sites start what they hold, and s0 is cut off", twist="cut-off"),
-    "hundred-sites": SitesBurst(
-        "a cold burst in 100 sites, with an origin only twice as fast as one site's link",
-        sites=100,
-        machines=240,
-        model_bytes=16 * 10**6,
+    "sites-one-gateway": SitesBurst(
+        "three sites with one gateway each, whose machines' links are the narrowest part",
+        sites=3,
+        machines=18,
+        model_bytes=48 * 10**6,
         link_bytes_per_s=2e6,
-        wan_bytes_per_s=(1e6, 1e6),
+        wan_bytes_per_s=(8e6, 8e6),
+        busy_share=1.0,
+        gateways=1,
+    ),
+    "hundred-sites": _HUNDRED,
+    "hundred-sites-trickle": replace(
+        _HUNDRED, about="the same, where the sites ask one by one over half a floor", trickle_floors=0.5
     ),
     "world": SitesBurst(
         "25,000 machines in 100 sites and 70,000 versions; about 2,000 replicas of 140 GB in 20 sites",

@@ -87,6 +87,10 @@ class SitesBurst:
     disk_bytes: int | None = None
     """Default: one and a half models."""
     origin_evidence: OriginEvidence = "hash"
+    trickle_floors: float = 0.0
+    """The sites ask at random times within so many of the slowest one's floors."""
+    gateways: int | None = None
+    """In each site. Default: as many as fill its link, and a spare."""
 
     def generate(self, name: str, rng: Random) -> Workload:
         sites, round_trips = uneven_sites(
@@ -99,7 +103,7 @@ class SitesBurst:
             origin_bytes_per_s=2 * self.wan_bytes_per_s[1],
             disk_bytes_per_s=2 * self.link_bytes_per_s,
             page_cache_bytes=int(1.1 * self.model_bytes),
-            sites=sites,
+            sites=tuple(replace(site, gateways=self.gateways or site.gateways) for site in sites),
             flow_bytes_per_s=self.wan_bytes_per_s[0] / 10,
             round_trips=round_trips,
             controllers=1,
@@ -147,7 +151,7 @@ class SitesBurst:
         hold_s = round(len(bursting) * floor_s, 3)
         starts = [
             StartEvent(
-                _QUIET_S,
+                round(_QUIET_S + rng.random() * self.trickle_floors * floor_s, 3),
                 model.version,
                 max(1, int(share * s.machines)),
                 hold_s,

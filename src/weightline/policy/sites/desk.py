@@ -14,7 +14,7 @@ from weightline.policy.sites.trees import SAME_SPEED, SiteTrees, stripes_among_s
 from weightline.records.crossings import Feed, Need, Offer
 from weightline.records.sites import Site
 
-REPLAN_S = 0.25
+TICK_S, REPLAN_S = 0.05, 0.25
 QUIET_S, MOST_GATHERING_S = 0.15, 0.6
 """Newcomers are placed together, once no other has come for QUIET_S."""
 TAKING_OVER_S = 1.5
@@ -87,7 +87,7 @@ class Desk:
         return interim
 
     def plan(self, now: float) -> None:
-        """Call it often."""
+        """Call it every TICK_S while it is busy."""
         for key, burst in [each for each in self._bursts.items() if each[1].plan_at <= now]:
             trees, holders = burst.trees, self._holders_of(key[0])
             for site in [site for site, at in burst.heard_at.items() if now > at + GONE_AFTER_S]:
