@@ -6,6 +6,7 @@ makes that tree k wide and so shallow. Racks are arranged in the same way, each 
 copy enters a rack and at most one leaves it.
 """
 
+import math
 from collections import Counter, deque
 from collections.abc import Callable, Collection, Hashable, Mapping, Sequence
 from functools import partial
@@ -48,6 +49,30 @@ def build_trees(
         yield from _build_racks({rack: racks[rack] for rack in remote}, entries)
 
 
+def build_shallowest_trees(tier: Sequence[Member], free: Mapping[Member, int], stripes: int) -> None:
+    """For members so far apart that each hop counts. They keep to their racks only where that adds none.
+
+    The slots for the next tier are at the very top.
+    """
+    racks, supply = Counter(member.peer.rack for member in tier), _by_rack(free)
+    local = [[*islice(supply.get(rack, ()), stripes * count)] for rack, count in racks.items()]
+    taken = [slot for slots in local for slot in slots]
+    wanted = sum(max(stripes - len(slots), 0) for slots in local)
+    taken += _take_across(_by_rack(Counter(free) - Counter(taken)), wanted, math.inf)
+    entries = [dealt or [None] for dealt in _deal(taken, stripes)]
+    needs = [len(tier) - len(slots) + 1 for slots in entries]
+    shares = _share_out([*tier], needs, lambda m, stripe: (m.lacking[stripe], [*racks].index(m.peer.rack)))
+    for stripe, share in enumerate(shares):
+        slots, seen = [(0, slot) for slot in entries[stripe]], Counter[str]()
+        # The racks take turns, so that each has a relay near the top.
+        turns = {member: seen.update([member.peer.rack]) or seen[member.peer.rack] for member in share}
+        for number, member in enumerate(sorted(share, key=lambda each: (-share[each], turns[each]))):
+            costs = [(share[member] and d, not s or s.peer.rack != member.peer.rack, d) for d, s in slots]
+            depth, slot = slots.pop(costs.index(min(costs)))
+            member.attach(stripe, slot)
+            slots += [(depth + 1, member)] * (share[member] - (not number and share[member] > 1))
+
+
 def _by_rack(free: Mapping[Member, int]) -> dict[str, deque[Member]]:
     """The free slots by rack, those of the idlest machines first.
 
@@ -63,7 +88,7 @@ def _by_rack(free: Mapping[Member, int]) -> dict[str, deque[Member]]:
     return supply
 
 
-def _take_across(supply: Mapping[str, deque[Member]], wanted: int, uplink_slots: int) -> list[Member]:
+def _take_across(supply: Mapping[str, deque[Member]], wanted: int, uplink_slots: float) -> list[Member]:
     """Slots for other racks, from the uplinks that carry least."""
     exports = Counter[str]()
     for rack, slots in supply.items():

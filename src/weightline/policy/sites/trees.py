@@ -14,7 +14,7 @@ from statistics import median_high
 from weightline.policy.fanout.members import Edge, Member, Tier
 from weightline.policy.fanout.repair import Repair
 from weightline.policy.fanout.routes import routes_for
-from weightline.policy.fanout.trees import build_trees
+from weightline.policy.fanout.trees import build_shallowest_trees
 from weightline.policy.sites.leaves import Feeder, Leaves, outlet_for
 from weightline.policy.sites.paces import Paces
 from weightline.records.crossings import Feed, Need, Offer, Outlet
@@ -30,6 +30,7 @@ LEVEL_S, LEVEL_SHARE = 1.5, 1 / 32
 LEAST_GAIN_S = 2.0
 """Trees that carry data are built again only to gain this much, since new connections cost round trips."""
 SETTLE_S = 3.0
+MOST_WAITING = 6
 ORIGIN_DOUBTED_S = 60.0
 
 
@@ -171,9 +172,9 @@ class SiteTrees:
         placed = (self._members[site] for site in self._needs if self._members[site].is_placed)
         level = [member for member in placed if sum(member.lacking) > least - self._level_bytes(member)]
         fastest = max(map(self._speed, newcomers))
-        if 2 * len(newcomers) >= len(level):
-            return level
-        return [member for member in level if self._speed(member) < SAME_SPEED * fastest]
+        begun = {m.tier for m in level if sum(m.lacking) < self._needs[m.peer.name].total_bytes}
+        waiting = sorted({member.tier for member in level} - begun)[MOST_WAITING - 1 :]
+        return [m for m in level if m.tier in waiting or self._speed(m) < SAME_SPEED * fastest]
 
     def _reorder(self, receivers: list[Member], slow_senders: set[str], now: float) -> None:
         """Puts sites that hold up faster ones behind those.
@@ -237,7 +238,7 @@ class SiteTrees:
                 first = next(self._members[site] for site in self._needs if self._members[site] in group)
                 groups.appendleft([member for member in group if member is not first])
                 group = [first]
-            sum(build_trees(group, free, self._stripes, self._stripes * len(self._members)))
+            build_shallowest_trees(group, free, self._stripes)
             for member in group:
                 member.tier = tier
 
