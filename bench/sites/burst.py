@@ -43,6 +43,8 @@ def play(workload: Workload, keep_in: Path | None) -> tuple[dict[str, float], di
     version, origin = workload.models[-1].version, summary.sites[ORIGIN]
     other_bytes = origin.sent_bytes - origin.versions.get(version, Traffic()).sent_bytes
     print(f"the origin also sent {other_bytes / workload.models[-1].bytes:.2f} copies' worth of other things")
+    most = max(each.received_bytes for name, each in summary.sites.items() if name != ORIGIN)
+    print(f"counting every byte, at most {most / workload.models[-1].bytes:.3f} copies' worth entered a site")
     waits = {site: label.wait_p99_s for site, label in summary.labels.items()}
     return waits, {name: each.versions.get(version, Traffic()) for name, each in summary.sites.items()}
 

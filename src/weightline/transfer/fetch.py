@@ -45,6 +45,7 @@ MAX_UNREACHABLE = 8
 """The most unreachable peers that a fetch reports, which keeps a report small."""
 _SLOW_DISK = Reason(Code.STALLED, "waiting for this machine's disk to take what has arrived", "slow_disk")
 _SLOW_REBUILD = Reason(Code.STALLED, "waiting for this machine's disk while it rebuilds", "slow_disk")
+_OUT_OF_ROOM = Reason(Code.STALLED, "it has filled the free space, and the rest of its room is being made")
 _YIELDING = Reason(Code.STALLED, "a fetch that a start waits for has the link")
 _CHECKING = Keepalive(
     reason=Reason(Code.STALLED, "its source is checking the bytes that it already has"), slow=True
@@ -73,6 +74,7 @@ class Fetch:
         self._version = manifest.version
         self._total_bytes = manifest.bytes
         self._rank = 0
+        self._allowance = allowance
         self._plan = FetchPlan((Route(origin_after_s=random.uniform(*PLAN_WAIT_S)),))
         self._write_back = WriteBack(context.write_back_threads)
         self._copy = ArrivingCopy(
@@ -325,6 +327,9 @@ class Fetch:
         return max(round(bytes_per_s), 1) if unwritten_bytes > bytes_per_s * LAGGING_S else 0
 
     def _stall_reason(self, sources: tuple[str, ...], now: float) -> Reason | None:
+        if self._allowance and self._allowance.is_spent:
+            # At once, since those that it feeds must be moved before they run dry.
+            return _OUT_OF_ROOM
         if now <= self._copy.advanced_at + REASON_AFTER_S:
             return None
         is_writing = any(file.is_being_written for file in self._copy.files.values())

@@ -56,6 +56,7 @@ class Allowance:
 
     def __init__(self, left_bytes: float = math.inf) -> None:
         self.left_bytes = left_bytes
+        self.is_spent = False
         self._granted: set[tuple[ArrivingFile, int]] = set()
         """Files, each with the offset of a huge page. A piece that is given back keeps its room."""
         self._lock = threading.Lock()
@@ -69,6 +70,7 @@ class Allowance:
         with self._lock:
             new = {(file, at) for at in touched} - self._granted
             if (size := sum(min(_HUGE_BYTES, file.entry.bytes - at) for _, at in new)) > self.left_bytes:
+                self.is_spent = True
                 return False
             self.left_bytes -= size
             self._granted |= new
@@ -76,7 +78,7 @@ class Allowance:
 
     def lift(self) -> None:
         with self._lock:
-            self.left_bytes = math.inf
+            self.left_bytes, self.is_spent = math.inf, False
 
 
 class _Stripe:

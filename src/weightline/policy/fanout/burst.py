@@ -98,7 +98,7 @@ class Burst:
         level = self._level_with_entrance() if self.is_fed_from_afar else None
         for name, receiver in receivers.items():
             member = self.members.get(name) or self._add(receiver.peer)
-            member.urgent = receiver.urgent
+            member.urgent, member.is_way_out = receiver.urgent, receiver.is_gateway and self.is_fed_from_afar
             detail = receiver.work and receiver.work.detail
             if detail and level and len(detail.stripes) == self.stripes:
                 detail = replace(detail, stripes=tuple(map(_as_seen_inside, detail.stripes, level)))

@@ -33,6 +33,7 @@ class Receiver(Data):
     work: CopyWork | None = None
     roomless: bool = False
     """Its fetch cannot begin, or go on, until a copy has been confirmed to be elsewhere."""
+    is_gateway: bool = False
 
 
 @dataclass(slots=True, eq=False)
@@ -47,6 +48,8 @@ class Member:
     children: list[tuple["Member", int]] = field(default_factory=list)
     holder: bool = False
     urgent: bool = False
+    is_way_out: bool = False
+    """Other sites are fed through it, so its slots are the ones to leave free."""
     tier: Tier = NO_TIER
     placed_at: float = 0.0
     """When its plan last named another source."""

@@ -8,9 +8,9 @@ copy enters a rack and at most one leaves it.
 
 import math
 from collections import Counter, deque
-from collections.abc import Callable, Collection, Hashable, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence
 from functools import partial
-from itertools import cycle, islice
+from itertools import chain, cycle, islice
 from operator import itemgetter
 from typing import TypeVar
 
@@ -40,7 +40,8 @@ def build_trees(
                 [local.popleft() for _ in range(min(len(local), stripes * len(members)))], stripes
             )
             # Spare slots sit near the top of the trees, where other racks and later tiers lose least by them.
-            spare = _build_rack(members, entries, [int(not local)] * stripes, ())
+            keeps = not local and (bool(remote) or not _has_ways_out(tier))
+            spare = _build_rack(members, entries, [int(keeps)] * stripes, ())
             local.extend(slot for slots in spare for slot in slots if slot)
             yield len(members) * stripes // 2
     if remote:
@@ -71,6 +72,11 @@ def build_shallowest_trees(tier: Sequence[Member], free: Mapping[Member, int], s
             depth, slot = slots.pop(costs.index(min(costs)))
             member.attach(stripe, slot)
             slots += [(depth + 1, member)] * (share[member] - (not number and share[member] > 1))
+
+
+def _has_ways_out(members: Iterable[Member]) -> bool:
+    """Whether only some are gateways. The slots that are left over must then be theirs."""
+    return len({member.is_way_out for member in members}) > 1
 
 
 def _by_rack(free: Mapping[Member, int]) -> dict[str, deque[Member]]:
@@ -132,9 +138,11 @@ def _build_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -
     spared = [s for s, slots in enumerate(entries) if slots == [None] and 2 * sum(urgent) > len(urgent)]
     no_spare = {rack: all(member.urgent for member in members) for rack, members in racks.items()}
     # One slot of each stripe is kept for the next tier, in a rack just below the top.
-    needs = [len(racks) - len(slots) + 1 for slots in entries]
+    keeps = not _has_ways_out(chain(*racks.values()))
+    needs = [max(len(racks) - len(slots) + keeps, 0) for slots in entries]
+    way_out = {rack: any(member.is_way_out for member in members) for rack, members in racks.items()}
     shares = _share_out(
-        list(racks), needs, lambda rack, s: (lacking[rack][s], s in spared and no_spare[rack])
+        list(racks), needs, lambda rack, s: (way_out[rack], lacking[rack][s], s in spared and no_spare[rack])
     )
     tops = [next(iter(share)) for share in shares]
     # A rack's entries are only known once the racks above it are built, so they are filled in afterwards.
@@ -151,7 +159,7 @@ def _build_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -
             below = [(depth + 1 + each.depth(stripe), each) for each in exports[rack][stripe] if each]
             head.attach(stripe, slot)
             slots = sorted(slots + below, key=itemgetter(0))  # Racks that feed others take the shallowest.
-            if kept is None and number >= 2 and share[rack] and len(slots) > 1:
+            if keeps and kept is None and number >= 2 and share[rack] and len(slots) > 1:
                 kept = slots.pop()
         yield len(racks)
 
@@ -164,15 +172,13 @@ def _build_rack(
     In the stripes listed in `spared`, the burst's spare machines go at the top.
     """
     needs = [len(members) - len(slots) + extra for slots, extra in zip(entries, exports, strict=True)]
-    shares = _share_out(
-        members, needs, lambda member, stripe: (member.lacking[stripe], member.urgent == (stripe in spared))
-    )
+    shares = _share_out(members, needs, lambda m, s: (m.is_way_out, m.lacking[s], m.urgent == (s in spared)))
     branches = len(entries) - len(entries) // LEAF_SHARE
     kept: list[list[Slot]] = []
     for stripe, share in enumerate(shares):
         slots, for_leaves = deque(entries[stripe]), deque[Slot]()
         kept.append([])
-        for member, count in share.items():
+        for member, count in sorted(share.items(), key=lambda each: (-each[1], not each[0].is_way_out)):
             member.attach(stripe, (slots if slots and (count or not for_leaves) else for_leaves).popleft())
             slots += [member] * min(count, branches)
             for_leaves += [member] * (count - branches)
