@@ -18,6 +18,7 @@ from weightline.lab.workloads.fleet import ORIGIN, Fleet, Site, round_trips_s
 from weightline.lab.workloads.model import Model
 from weightline.lab.workloads.summary import Crossings
 from weightline.policy.sites.desk import TICK_S, Desk
+from weightline.policy.sites.splitting import ROUND_TRIPS_TO_ENTER
 from weightline.policy.sites.trees import stripes_among_sites
 from weightline.records import sites
 from weightline.records.crossings import Feed, Need, Offer, Outlet
@@ -63,6 +64,10 @@ class _Entry:
     planned_at: float
     stripes: list[_Stripe] = field(default_factory=list)
     feeds: tuple[Feed, ...] = ()
+
+    @property
+    def chunk_bytes(self) -> int:
+        return 0 if self.is_proof else chunk_bytes_for(int(self.stripe_bytes))
 
     @property
     def rate(self) -> float:
@@ -256,10 +261,15 @@ class Wan(Origin):
         source = next((site for site in order if self._can_send(site, entry.version)), None)
         if source != stripe.source:
             stripe.source = source
-            stripe.flows_at = now + ROUND_TRIPS_TO_BEGIN * self._round_trip_s(
-                entry.site, source or entry.site
-            )
+            stripe.flows_at = now + self._connecting_s(entry, source or entry.site)
         return source is not None and now >= stripe.flows_at
+
+    def _connecting_s(self, entry: _Entry, source: str) -> float:
+        """As measured on live runs. The origin sends the first chunk over one connection."""
+        trip_s = self._round_trip_s(entry.site, source)
+        if source != ORIGIN:
+            return ROUND_TRIPS_TO_ENTER * trip_s
+        return max(ROUND_TRIPS_TO_BEGIN * trip_s, entry.chunk_bytes / (self._fleet.flow_bytes_per_s or math.inf))
 
     def _share_links(self, flowing: list[_Stripe]) -> None:
         """A full link is shared by connections. There a proof keeps one, and a copy as many as it needs."""
@@ -304,10 +314,8 @@ class Wan(Origin):
             if (feeder := relay.stripes[stripe.number]) in unheld:
                 hold(feeder)
             if feeder.done < relay.stripe_bytes:
-                chunk_s = chunk_bytes_for(int(entry.stripe_bytes)) / (
-                    self._fleet.flow_bytes_per_s or stripe.rate
-                )
-                hop_s = self._round_trip_s(entry.site, relay.site) / 2 + chunk_s
+                # Every connection of the stripe carries a part of each chunk.
+                hop_s = self._round_trip_s(entry.site, relay.site) / 2 + entry.chunk_bytes / stripe.rate
                 ahead = feeder.done + EFFICIENCY * feeder.rate * (step_s - hop_s) - stripe.done
                 allowed = min(stripe.rate, max(0.0, ahead) / step_s / EFFICIENCY)
                 stripe.rate, stripe.starved = allowed, 1 - allowed / stripe.rate
