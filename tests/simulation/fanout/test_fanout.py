@@ -409,3 +409,18 @@ def test_only_a_lone_cluster_leaves_its_one_slow_holder_for_the_origin(in_a_site
     world.add(12)
     world.run(10)
     assert any(parent is None for parent, _ in world.edges()) != in_a_site
+
+
+@pytest.mark.parametrize(("count", "racks"), [(2, 1), (6, 1), (6, 2), (40, 4), (300, 10)])
+@pytest.mark.parametrize("gateways", [{"m0"}, {"m1"}, {"m0", "m3"}])
+@pytest.mark.parametrize("first", [0, 1])
+def test_the_gateways_keep_a_whole_link_for_other_sites(count, racks, gateways, first) -> None:
+    """With `first`, one machine's start comes before the others."""
+    world = World(racks, version_of(SIZE_BY_STRIPES[4]))
+    world.gateways = gateways
+    for joining in (first, count - first):
+        if world.add(joining):
+            world.plan()
+    world.check()
+    spare = world.fanout.burst(world.version.name).spare_slots()
+    assert sum(spare[name] for name in gateways) >= world.stripes

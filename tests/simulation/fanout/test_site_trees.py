@@ -1,12 +1,13 @@
 """No site waits for a slower one, and the origin sends about one copy."""
 
+from collections import Counter
 from random import Random
 from statistics import mean
 
 import pytest
 
 from tests.support.policy.site_trees import SIZE, STRIPES, World, depth
-from weightline.policy.sites.trees import SiteTrees
+from weightline.policy.sites.trees import MOST_WAITING, SiteTrees
 from weightline.records.crossings import Need, Offer, Outlet
 from weightline.records.plans import StripeState
 from weightline.records.sites import ORIGIN
@@ -26,12 +27,30 @@ def test_uneven_sites_each_take_the_time_of_their_own_link(count: int) -> None:
     assert world.sent[ORIGIN] < 1.05
 
 
-def test_a_hundred_even_sites_make_shallow_trees() -> None:
+@pytest.mark.parametrize("regions", ["a", "abcd", "abcdefghijklmnop"])
+@pytest.mark.parametrize(("count", "hops"), [(2, 2), (8, 4), (17, 4), (24, 5), (100, 6)])
+def test_even_sites_make_the_shallowest_trees_wherever_they_lie(count: int, hops: int, regions: str) -> None:
     world, rng = World(), Random(1)
-    for _ in range(100):
-        world.add(RATE, region=rng.choice("abcd"))
+    for _ in range(count):
+        world.add(RATE, region=rng.choice(regions))
     sources = world.plan()
-    assert max(depth(sources, *edge) for edge in sources) <= 7
+    assert max(depth(sources, *edge) for edge in sources) <= hops
+    assert max(Counter(sources.values()).values()) <= STRIPES
+
+
+def test_few_copies_enter_a_region_of_many_sites() -> None:
+    world, rng = World(), Random(1)
+    regions = {world.add(RATE, region=(region := rng.choice("abcd"))).name: region for _ in range(100)}
+    crossing = [regions[site] != regions.get(source) for (site, _), source in world.plan().items()]
+    assert sum(crossing) / STRIPES <= 14
+
+
+def test_sites_that_trickle_in_while_nothing_flows_form_no_chain() -> None:
+    world = World(0)
+    for _ in range(60):
+        world.add(RATE)
+        sources = world.plan()
+    assert max(depth(sources, *edge) for edge in sources) <= MOST_WAITING + 3
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -49,7 +68,7 @@ SLOW_FEEDERS = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=SLOW_FEEDERS), 3, 4])
+@pytest.mark.parametrize("seed", [*range(5), pytest.param(5, marks=SLOW_FEEDERS)])
 def test_no_site_stays_far_below_a_rate_that_nobody_gave(seed: int) -> None:
     places = uneven(world := World(2 * RATE), 8, Random(seed), says=0)
     world.run()

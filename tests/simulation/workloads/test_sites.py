@@ -1,5 +1,8 @@
 """How simulated sites share the origin, and feed each other."""
 
+from dataclasses import replace
+from random import Random
+
 import pytest
 
 from tests.support.clusters.workloads import MB, fault, model, start, two_sites, write_workload
@@ -7,7 +10,7 @@ from weightline.lab.baseline import settings_of
 from weightline.lab.simulator import simulate
 from weightline.lab.simulator.network import EFFICIENCY
 from weightline.lab.workloads.model import load
-from weightline.lab.workloads.named import generate
+from weightline.lab.workloads.named import RECIPES, generate
 from weightline.policy.planner import PlannerSettings
 
 BURSTS = [start(0, "a:1", 2, site=site, label=site) for site in ("near", "far")]
@@ -58,3 +61,12 @@ def test_the_named_workloads_are_served(name):
     assert summary.starts > summary.refused and summary.failed == summary.violations == 0
     assert summary.refused == 0 or name == "mixed"
     assert summary.sites["origin"].sent_bytes == summary.origin_bytes
+
+
+@pytest.mark.parametrize("trickle_floors", [0, 0.25])
+def test_many_sites_take_little_longer_than_one_however_their_requests_come(trickle_floors):
+    shape = {"sites": 24, "machines": 48, "origin_evidence": "look", "trickle_floors": trickle_floors}
+    workload = replace(RECIPES["hundred-sites"], **shape).generate("sites", Random(5))
+    summary = simulate(workload, PlannerSettings()).summary
+    assert max(each.wait_p99_s / each.floor_s for each in summary.labels.values()) < 1.35
+    assert summary.origin_bytes < 1.05 * workload.models[-1].bytes and summary.violations == 0

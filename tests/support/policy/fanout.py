@@ -50,6 +50,8 @@ class World:
         self.exits: dict[str, float] = {}
         self.lulls: dict[tuple[str, int], float] = {}
         self.idle: set[str] = set()
+        self.gateways: set[str] = set()
+        """With any, the version comes from other sites."""
         self.computing: set[str] = set()
         """The machines which say that their processor is their limit."""
         self.now = 0.0
@@ -78,8 +80,12 @@ class World:
                 CopyWork(self.version.name, Phase.FETCHING, 0, 1, detail=detail) if detail.stripes else None
             )
 
-        receivers = {n: Receiver(self.peers[n], n not in self.idle, work(n)) for n in self.lacking}
-        changed = self.fanout.plan(self.version, receivers, self.holders, self.now)
+        receivers = {
+            n: Receiver(self.peers[n], n not in self.idle, work(n), is_way_out=n in self.gateways)
+            for n in self.lacking
+        }
+        from_afar = self.stripes if self.gateways else None
+        *_, changed = self.fanout.plan_in_steps(self.version, receivers, self.holders, self.now, from_afar)
         self.plans |= changed
         return changed
 

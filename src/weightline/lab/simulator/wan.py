@@ -155,7 +155,9 @@ class Wan(Origin):
             if each.rate
         ]
         due += [at for stripe in lacking for at in (stripe.flows_at, stripe.entry.planned_at) if at > now]
-        step_s = max(_LEAST_STEP_S, min([TICK_S if self._awaits_plan else _REPORT_S, *(at - now for at in due)]))
+        step_s = max(
+            _LEAST_STEP_S, min([TICK_S if self._awaits_plan else _REPORT_S, *(at - now for at in due)])
+        )
         self._hold_behind_feeders(flowing, step_s)
         self._tell_networks()
         if any(not stripe.entry.is_proof or not stripe.rate for stripe in lacking):
@@ -217,7 +219,9 @@ class Wan(Origin):
                 entry.feeds = (interim[entry.site] | feeds[entry.site]).get(entry.version, entry.feeds)
 
     def _holders_of(self, version: str) -> dict[str, Offer]:
-        return {n.site: self._offers[n.site] for n in self.networks if self._holds(n, version) and not n.is_cut}
+        return {
+            n.site: self._offers[n.site] for n in self.networks if self._holds(n, version) and not n.is_cut
+        }
 
     def _need_of(self, entry: _Entry) -> Need:
         stripes = tuple(
@@ -269,7 +273,9 @@ class Wan(Origin):
         trip_s = self._round_trip_s(entry.site, source)
         if source != ORIGIN:
             return ROUND_TRIPS_TO_ENTER * trip_s
-        return max(ROUND_TRIPS_TO_BEGIN * trip_s, entry.chunk_bytes / (self._fleet.flow_bytes_per_s or math.inf))
+        return max(
+            ROUND_TRIPS_TO_BEGIN * trip_s, entry.chunk_bytes / (self._fleet.flow_bytes_per_s or math.inf)
+        )
 
     def _share_links(self, flowing: list[_Stripe]) -> None:
         """A full link is shared by connections. There a proof keeps one, and a copy as many as it needs."""

@@ -98,7 +98,7 @@ class Burst:
         level = self._level_with_entrance() if self.is_fed_from_afar else None
         for name, receiver in receivers.items():
             member = self.members.get(name) or self._add(receiver.peer)
-            member.urgent, member.is_way_out = receiver.urgent, receiver.is_gateway and self.is_fed_from_afar
+            member.urgent, member.is_way_out = receiver.urgent, receiver.is_way_out and self.is_fed_from_afar
             detail = receiver.work and receiver.work.detail
             if detail and level and len(detail.stripes) == self.stripes:
                 detail = replace(detail, stripes=tuple(map(_as_seen_inside, detail.stripes, level)))
@@ -298,10 +298,13 @@ class Burst:
             if member.tier.demotion == 0:
                 tiers.setdefault(member.tier, []).append(member)
         merged: list[Member] = []
+        relieves = any(member.urgent and not member.is_way_out for member in self._receivers)
         most = max(self._tier_bytes / 4, MERGED_SHARE * self._bytes)
         for _, members in sorted(tiers.items(), reverse=True):
             progress = self._bytes - min(sum(member.lacking) for member in members)
-            stays = self.is_fed_from_afar and any(None in member.parents for member in members)
+            entrances = [member for member in members if self.is_fed_from_afar and None in member.parents]
+            # A gateway that stayed on top would have to send two copies.
+            stays = entrances and not (relieves and any(member.is_way_out for member in entrances))
             if stays or len(members) >= 2 * (joining + len(merged)) or progress > most:
                 break
             merged += members

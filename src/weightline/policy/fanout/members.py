@@ -33,7 +33,7 @@ class Receiver(Data):
     work: CopyWork | None = None
     roomless: bool = False
     """Its fetch cannot begin, or go on, until a copy has been confirmed to be elsewhere."""
-    is_gateway: bool = False
+    is_way_out: bool = False
 
 
 @dataclass(slots=True, eq=False)

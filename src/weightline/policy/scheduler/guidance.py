@@ -357,8 +357,8 @@ class Guide:
             room = report.custody if report else None
             roomless = room is not None and not room.can_begin(cargo.bytes_of(self._cache.state, copy))
         work = work if copy == version else _work_on_share(report, version)
-        is_gateway = name in self._entrances.gateways
-        return Receiver(self._peer(name), self._is_awaited(name, version), work, roomless, is_gateway)
+        is_way_out = self._entrances.is_way_out(name)
+        return Receiver(self._peer(name), self._is_awaited(name, version), work, roomless, is_way_out)
 
     def _sources(self, version: str, swarm: _Swarm, receivers: dict[str, Receiver]) -> list[str]:
         holders = self._cache.state.sources(version)

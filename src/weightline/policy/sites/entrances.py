@@ -102,6 +102,11 @@ class Entrances:
     def own(self) -> Site:
         return self.neighbours.own() or _NOBODY
 
+    def is_way_out(self, machine: str) -> bool:
+        """Whether it is a gateway whose link may not carry a copy for its own site beside one for others."""
+        has_both = 0 < 2 * self._wan_bytes_per_s <= self._link_bytes_per_s < math.inf
+        return machine in self.gateways and not has_both
+
     def begin_term(self) -> None:
         self.gateways, self._entrances, self._finished, self._changed = {}, {}, {}, {}
         self._put_off, self._ways_out = set(), {}

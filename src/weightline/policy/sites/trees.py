@@ -31,6 +31,7 @@ LEAST_GAIN_S = 2.0
 """Trees that carry data are built again only to gain this much, since new connections cost round trips."""
 SETTLE_S = 3.0
 MOST_WAITING = 6
+"""So many tiers may have received nothing, since connecting takes round trips. Later sites join the last."""
 ORIGIN_DOUBTED_S = 60.0
 
 
@@ -167,7 +168,7 @@ class SiteTrees:
                     self._origin_doubted_until = now + ORIGIN_DOUBTED_S
 
     def _to_merge_with(self, newcomers: list[Member]) -> list[Member]:
-        """The sites that have barely begun, if the newcomers are many or should go before some of them."""
+        """The sites that have barely begun and should go after the newcomers, or that end a long chain."""
         least = min(sum(member.lacking) for member in newcomers)
         placed = (self._members[site] for site in self._needs if self._members[site].is_placed)
         level = [member for member in placed if sum(member.lacking) > least - self._level_bytes(member)]
