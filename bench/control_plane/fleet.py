@@ -12,7 +12,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
-from typing import Any
+from typing import Any, ClassVar
 from urllib.request import ProxyHandler, Request, build_opener
 
 import psutil
@@ -51,6 +51,14 @@ class Fleet:
     sizes: dict[str, int]
     rng: Random
     up_s: float = 0.0
+    reserve_bytes: ClassVar[int] = 0
+
+    @staticmethod
+    def size_of(rng: Random) -> int:
+        return rng.randint(8, 140) * 10**9
+
+    def before_machines_join(self) -> None:
+        asyncio.run(_save_versions(self))
 
     def __post_init__(self) -> None:
         self.rack_size = min(MACHINES_A_RACK, self.machines // 10)
@@ -135,8 +143,8 @@ class Fleet:
             self.client.stop([start.id for start in self.client.starts(state=state)])
         self.wait_until(lambda status: not any(status.starts.values()))
 
-    def wait_until_ready(self) -> float:
-        return self.wait_until(lambda status: status.machines.get("ready") == self.machines)
+    def wait_until_ready(self, timeout_s: float = 90) -> float:
+        return self.wait_until(lambda status: status.machines.get("ready") == self.machines, timeout_s)
 
 
 @contextmanager
@@ -147,16 +155,17 @@ def light_fleet(
     seed: int,
     keep_logs: Path | None,
     kubernetes: bool = False,
+    kind: type[Fleet] = Fleet,
 ) -> Iterator[Fleet]:
     rng = Random(seed)
-    sizes = {f"model-{i // 10}:v{i % 10}": rng.randint(8, 140) * 10**9 for i in range(versions)}
+    sizes = {f"model-{i // 10}:v{i % 10}": kind.size_of(rng) for i in range(versions)}
     cluster = LocalCluster(tempfile.mkdtemp(prefix="weightline-control-plane-"))
     workers = []
     cluster.up(machines=0, controllers=controllers, link_bytes_per_s=LINK_BYTES_PER_S)
     try:
         with cluster.client() as client:
-            fleet = Fleet(cluster, client, machines, sizes, rng)
-            asyncio.run(_save_versions(fleet))
+            fleet = kind(cluster, client, machines, sizes, rng)
+            fleet.before_machines_join()
             spawn = multiprocessing.get_context("spawn")
             together = spawn.Barrier(WORKERS + 1)
             fleet.gate_file(FIRST_RACK).write_bytes(b"\0")
@@ -166,9 +175,8 @@ def light_fleet(
                 fleet.gate_file(worker).write_bytes(b"\0")
                 copies = {index: fleet.initial_copies(index) for index in indexes}
                 gates = str(fleet.gate_file(worker)), str(fleet.gate_file(FIRST_RACK))
-                share = Share(
-                    copies, sizes, addresses, fleet.rack_size, cluster.layout.configs, *gates, kubernetes
-                )
+                settings = cluster.layout.configs, *gates, kubernetes, kind.reserve_bytes
+                share = Share(copies, sizes, addresses, fleet.rack_size, *settings)
                 workers.append(spawn.Process(target=run_share, args=(share, together)))
                 workers[-1].start()
             together.wait()
@@ -199,7 +207,7 @@ async def _save_versions(fleet: Fleet) -> None:
         batch = list(itertools.islice(unsaved, 2000))
         for name in batch:
             channel.send(
-                Submit(0, f"once/{name}", SaveVersion(_manifest(name, unsaved[name]), gpus=1, warm=0))
+                Submit(0, f"once/{name}", SaveVersion(manifest_of(name, unsaved[name]), gpus=1, warm=0))
             )
         goal = len(fleet.sizes) - len(unsaved) + len(batch)
         with suppress(TimeoutError):
@@ -209,7 +217,7 @@ async def _save_versions(fleet: Fleet) -> None:
         channel.close()
 
 
-def _manifest(version: str, size: int) -> Manifest:
+def manifest_of(version: str, size: int) -> Manifest:
     rng = Random(version)
     files = tuple(
         FileEntry(

@@ -22,6 +22,7 @@ from weightline.protocol.messages import HEARTBEAT_S, Manifests, ToAgent, Welcom
 from weightline.records.custody import CustodyOrders, CustodyReport
 from weightline.records.guidance import Guidance, Wants
 from weightline.records.levels import LEVEL
+from weightline.records.loads import Ability, Goal, Load, Step, Wanted
 from weightline.records.machines import Inventory, MachineSpec
 from weightline.records.orders import Orders
 from weightline.records.plans import FetchDetail, FetchPlan, StripeState, stripe_count
@@ -44,12 +45,14 @@ class Share:
     gate_file: str
     first_rack_gate_file: str
     kubernetes: bool = False
+    reserve_bytes: int = 0
+    """An agent names victims to make this much room, as a real one with a full disk does."""
 
 
 class LightAgent:
     def __init__(self, index: int, share: Share, authority: Authority, network: Network) -> None:
         self._name = name = f"m{index}"
-        self._sizes = share.sizes
+        self._sizes, self._reserve_bytes = share.sizes, share.reserve_bytes
         self._copies = dict.fromkeys(share.copies[index])
         self._used_bytes = sum(map(self._sizes.__getitem__, self._copies))
         self._fetching: dict[str, float] = {}
@@ -61,7 +64,9 @@ class LightAgent:
         self._beat_at = time.monotonic()
         rack = f"r{index // share.rack_size}"
         spec = MachineSpec(rack, 8, DISK_BYTES, DISK_BYTES, "127.0.0.1:1", {"checksum": ()}, "checksum")
-        spec = replace(spec, kubernetes=share.kubernetes, level=LEVEL)
+        spec = replace(
+            spec, kubernetes=share.kubernetes, level=LEVEL, abilities={"checksum": (Ability.ATTACH,)}
+        )
         context = authority.issue(share.configs / name, Role.AGENT, name).client_context()
         self.link = ControllerConnection(
             share.controllers, context, network, spec, self._hear, Random(), self._advance
@@ -100,8 +105,7 @@ class LightAgent:
         self._report()
 
     def _store(self, version: str) -> None:
-        pinned = {start.spec.version for start in self._orders.starts} if self._orders else set()
-        pinned.update(self._custody.held)
+        pinned = self._pinned().union(self._custody.held)
         self._used_bytes += self._sizes[version]
         for victim in (*self._wants.evict, *self._copies):
             if self._used_bytes > DISK_BYTES and victim in self._copies and victim not in pinned:
@@ -109,6 +113,28 @@ class LightAgent:
                 self._used_bytes -= self._sizes[victim]
         self._copies[version] = None
         self._send_inventory()
+
+    def _pinned(self) -> set[str]:
+        if not (orders := self._orders):
+            return set()
+        loads = (each for wanted in orders.attachments.values() for each in wanted)
+        return {*(start.spec.version for start in orders.starts), *(each.version for each in loads)}
+
+    def _victims(self) -> tuple[str, ...]:
+        lacking, victims = self._used_bytes + self._reserve_bytes - DISK_BYTES, []
+        if self._reserve_bytes and self._orders and sum(len(each.gpus) for each in self._orders.starts) < 8:
+            for version in itertools.filterfalse(self._pinned().__contains__, self._copies):
+                if lacking <= 0:
+                    break
+                victims.append(version)
+                lacking -= self._sizes[version]
+        return tuple(victims)
+
+    def _load(self, wanted: Wanted) -> Load:
+        steps = {Goal.GONE: Step.GONE}
+        if wanted.version in self._copies:
+            steps |= {Goal.STAGED: Step.STAGED, Goal.LOADED: Step.LOADED}
+        return Load(*wanted.key, steps.get(wanted.goal, Step.WAITING))
 
     def _send_inventory(self) -> None:
         self.link.send(
@@ -127,12 +153,14 @@ class LightAgent:
                     start.gpus,
                     self._phase(start),
                     self._endpoint(start),
+                    loads=tuple(map(self._load, orders.attachments.get(start.name, ()))),
                 )
                 for start in orders.starts
             )
             position = self._incarnation, next(self._sequence), orders.generation, orders.revision
             custody = CustodyReport(
-                read={version: read.number for version, read in self._custody.reads.items()}
+                read={version: read.number for version, read in self._custody.reads.items()},
+                spare=self._victims(),
             )
             self.link.send(
                 Report(

@@ -1,7 +1,6 @@
 """The control plane at full size: `python -m bench.control_plane.load --machines 10000 [CASE...]`."""
 
 import argparse
-import json
 import signal
 import time
 from collections.abc import Callable
@@ -11,7 +10,7 @@ from pathlib import Path
 
 from bench.control_plane import calm, storms
 from bench.control_plane.fleet import Fleet, light_fleet
-from bench.control_plane.measuring import Figures, profile
+from bench.control_plane.measuring import Figures, profile, show
 
 CASES: dict[str, Callable[[Fleet], Figures]] = {
     "balance": calm.balance,
@@ -43,10 +42,6 @@ CASES: dict[str, Callable[[Fleet], Figures]] = {
 }
 
 
-def _show(case: str, figures: Figures) -> None:
-    print(case, json.dumps(figures, separators=(" ", "=")).replace('"', "")[1:-1], flush=True)
-
-
 def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     parser = argparse.ArgumentParser(description=__doc__)
@@ -63,10 +58,10 @@ def main() -> None:
         options.machines, options.versions, options.controllers, options.seed, options.logs
     ) as fleet:
         status = fleet.client.status()
-        _show("up", {"all_ready_after_s": round(fleet.up_s, 1), "copies": status.copies})
+        show("up", {"all_ready_after_s": round(fleet.up_s, 1), "copies": status.copies})
         for name, case in cases:
             with profile(fleet, options.profile / name) if options.profile else nullcontext():
-                _show(name, case(fleet))
+                show(name, case(fleet))
             fleet.stop_everything()
 
 

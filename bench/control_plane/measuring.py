@@ -1,5 +1,6 @@
 """What the cases share."""
 
+import json
 import signal
 import subprocess
 import sys
@@ -19,6 +20,10 @@ from bench.control_plane.fleet import Fleet
 Figures = dict[str, object]
 STARTS_PER_S = 200
 SCRAPE_S = 2.0
+
+
+def show(case: str, figures: Figures) -> None:
+    print(case, json.dumps(figures, separators=(" ", "=")).replace('"', "")[1:-1], flush=True)
 
 
 def hold_s(fleet: Fleet) -> float:
