@@ -21,6 +21,8 @@ FAILOVER_S = 4.0
 """The same when its controller went quiet, which the agent first has to notice."""
 REVIVAL_S = 3.0
 """A controller that is heard again needs this long to notice which of its agents have gone meanwhile."""
+S_AN_ARRIVAL, MOST_FOR_ARRIVALS_S = 0.02, 3.0
+"""After a deafness, each machine that shows up gives the rest more time: they may be queuing behind it."""
 STALL_NOTICE_S = 5.0
 SEARCHED_HOLDINGS = 32
 """A report with more is indexed."""
@@ -60,7 +62,7 @@ class Telemetry:
         """Not heard while it was deaf, nor for long enough since to be called silent."""
         self._on_presence = on_presence
         self._awake_s = 0.0
-        self._judges_from_s = 0.0
+        self._judges_from_s = self._arriving_until_s = 0.0
         self._revived_at: dict[str, float] = {}
         self._reachability = Reachability()
         self.flows = Flows()
@@ -107,14 +109,15 @@ class Telemetry:
 
     def set_deaf(self, deaf: bool, awake_s: float) -> None:
         """Call it before each `tick`. Once the deafness ends, machines have the usual time to show up."""
+        for machine, presence in list(self._presence.items()) if deaf and not self.deaf else ():
+            if presence is Presence.SILENT:
+                self._set(machine, Presence.UNKNOWN)
+                self._silent_at[machine] = awake_s
         self.deaf = deaf
         if deaf:
             self._judges_from_s = awake_s + FAILOVER_S
-        for machine, presence in list(self._presence.items()) if deaf else ():
-            if presence is not Presence.HEARD:
-                self._set(machine, Presence.UNKNOWN)
-                self._silent_at[machine] = self._judges_from_s
-                self.unsure.add(machine)
+            self._silent_at = dict.fromkeys(self._silent_at, self._judges_from_s)
+            self.unsure.update(self._silent_at)
 
     def claim(self, controller: str, machines: Iterable[str]) -> None:
         claimed = self._claimed.setdefault(controller, {})
@@ -157,7 +160,8 @@ class Telemetry:
             if self.homes(machine):
                 self._set(machine, Presence.HEARD)
         for machine in [machine for machine, at in self._silent_at.items() if at <= awake_s]:
-            self._set(machine, Presence.SILENT)
+            if awake_s >= self._arriving_until_s or machine not in self.unsure:
+                self._set(machine, Presence.SILENT)
 
     def hear(self, news: Report | Inventory, now: float) -> bool:
         """False for news that something newer has overtaken on another path."""
@@ -285,6 +289,9 @@ class Telemetry:
             self._silent_at[machine] = max(silent_at, self._judges_from_s)
 
     def _set(self, machine: str, presence: Presence) -> None:
+        if presence is Presence.HEARD and machine in self.unsure:
+            until_s = max(self._arriving_until_s, self._awake_s) + S_AN_ARRIVAL
+            self._arriving_until_s = min(until_s, self._awake_s + MOST_FOR_ARRIVALS_S)
         self._silent_at.pop(machine, None)
         self.unsure.discard(machine)
         if self._presence.get(machine) is not presence:

@@ -68,3 +68,30 @@ def test_an_agent_that_is_hung_up_on_just_after_an_outage_has_the_longer_time_to
     assert telemetry.presence("m0") is Presence.UNKNOWN
     telemetry.tick(10 + FAILOVER_S)
     assert telemetry.presence("m0") is Presence.SILENT
+
+
+def silent_at(arrivals_a_tick: int, ticks: int) -> dict[str, float]:
+    """When each machine is called silent, if after an outage so many show up each tenth of a second."""
+    times: dict[str, float] = {}
+    telemetry, names = connected(), [f"n{number}" for number in range(arrivals_a_tick * ticks)]
+    for name in (*names, "gone"):
+        telemetry.expect(name, 0)
+    telemetry.set_deaf(True, 0)
+    telemetry.set_deaf(False, 0)
+    for tick in range(ticks + 50):
+        telemetry.claim("c1", names[arrivals_a_tick * tick :][:arrivals_a_tick])
+        if tick == 50:
+            telemetry.release("c0", ["m0"], silent_at=5)
+        telemetry.tick(tick / 10)
+        silent = (each for each in (*names, "gone", "m0") if telemetry.presence(each) is Presence.SILENT)
+        times = dict.fromkeys(silent, tick / 10) | times
+    return times
+
+
+def test_a_fleet_that_is_still_streaming_back_after_an_outage_is_not_called_silent():
+    times = silent_at(arrivals_a_tick=10, ticks=100)
+    assert times.keys() == {"gone", "m0"} and times["m0"] == 5 and 10 < times["gone"] <= 13
+
+
+def test_a_trickle_of_machines_does_not_put_off_the_judgement_of_the_rest():
+    assert silent_at(arrivals_a_tick=1, ticks=100)["gone"] <= FAILOVER_S + 0.1
