@@ -1,14 +1,16 @@
 """An agent's orders, and what it holds beyond them."""
 
-from collections.abc import Iterable, Iterator
-from itertools import islice
+from collections.abc import Collection, Iterable, Iterator
+from itertools import filterfalse, islice
+
+from msgspec.structs import replace
 
 from weightline.policy.footprint import BLOCK_BYTES
 from weightline.policy.shared_caches import cache_for
 from weightline.policy.state import CatalogState, Transition
 from weightline.records.attachments import Attachment
 from weightline.records.commands import AdoptServers
-from weightline.records.custody import Custody, CustodyOrders, Read
+from weightline.records.custody import Custody, CustodyOrders
 from weightline.records.deployments import Deployment
 from weightline.records.leases import Lease
 from weightline.records.machines import Inventory, Machine
@@ -23,6 +25,7 @@ from weightline.records.versions import Version
 
 MOST_WISHES, MOST_ATTACHED = 256, 8_000
 """In one machine's orders, which must fit a message. A restore has only the servers to go by for the rest."""
+_OF_RECORDS = "held", "last", "sole", "evictable", "guarded", "prove", "thin"
 
 
 def orders_for(
@@ -88,9 +91,30 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
     """It takes time in proportion to the machine's copies, so keep it until `leases_changed` names that."""
     inventory = state.inventories.get(machine)
     names = dict.fromkeys((*inventory.versions, *inventory.unlisted) if inventory else ())
-    held, last, sole, evictable, guarded, prove, thin = [], [], [], [], [], [], []
-    reads: dict[str, Read] = {}
-    for record in filter(None, map(state.custody.get, names | state.custody_on.get(machine, {}))):
+    versions = list(filter(None, map(state.holdable, names)))
+    retired = [version for version in versions if version.retired]
+    deltas = (*inventory.deltas, *filter(is_delta, inventory.begun)) if inventory else ()
+    spent = (name for name in deltas if (made := state.versions.get(version_of(name))) and made.purged)
+    purged = (*(version.name for version in retired if version.purged), *spent)
+    of_versions = CustodyOrders(
+        retired=tuple(version.name for version in retired),
+        purged=purged,
+        room_bytes=room_bytes,
+        broken=tuple(version.name for version in versions if version.origin_broken and not version.purged),
+        by_rule=tuple(name for name in purged if state.versions[version_of(name)].purged_by_rule),
+        has_other_sites=len(state.sites) > 1,
+    )
+    return amended(of_versions, state, machine, generation, names | state.custody_on.get(machine, {}))
+
+
+def amended(
+    orders: CustodyOrders, state: CatalogState, machine: str, generation: int, changed: Collection[str]
+) -> CustodyOrders:
+    """What the orders become when only the `Custody` records of these names have changed."""
+    lists = {field: list(filterfalse(changed.__contains__, getattr(orders, field))) for field in _OF_RECORDS}
+    held, last, sole, evictable, guarded, prove, thin = lists.values()
+    reads = {name: read for name, read in orders.reads.items() if name not in changed}
+    for record in filter(None, map(state.custody.get, changed)):
         name, is_current = record.name, record.generation == generation
         if own := record.of(machine):
             held.append(name)
@@ -98,6 +122,8 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
             sole += [name] * record.sole
             if own.read and is_current:
                 reads[name] = own.read
+        elif not (machine in state.holders.get(name, ()) or machine in state.remains_on.get(name, ())):
+            continue
         elif record.marks_others and is_current:
             evictable.append(name)
         else:
@@ -105,27 +131,7 @@ def custody_for(state: CatalogState, machine: str, generation: int, room_bytes: 
             thin += [name] * (record.covered and is_current)
         if machine in record.proving:
             prove.append(name)
-    versions = list(filter(None, map(state.holdable, names)))
-    retired = [version for version in versions if version.retired]
-    deltas = (*inventory.deltas, *filter(is_delta, inventory.begun)) if inventory else ()
-    spent = (name for name in deltas if (made := state.versions.get(version_of(name))) and made.purged)
-    purged = (*(version.name for version in retired if version.purged), *spent)
-    return CustodyOrders(
-        tuple(held),
-        tuple(last),
-        tuple(sole),
-        reads,
-        tuple(evictable),
-        tuple(guarded),
-        tuple(prove),
-        tuple(version.name for version in retired),
-        purged,
-        room_bytes,
-        tuple(thin),
-        tuple(version.name for version in versions if version.origin_broken and not version.purged),
-        tuple(name for name in purged if state.versions[version_of(name)].purged_by_rule),
-        len(state.sites) > 1,
-    )
+    return replace(orders, reads=reads, **{field: tuple(sorted(names)) for field, names in lists.items()})
 
 
 def leases_changed(state: CatalogState, transitions: Iterable[Transition]) -> dict[str, None]:
@@ -156,6 +162,16 @@ def leases_changed(state: CatalogState, transitions: Iterable[Transition]) -> di
     return machines
 
 
+def can_wait(old: Custody | None, new: Custody | None, generation: int) -> bool:
+    """Whether the change takes back no mark, and nobody is waiting for it."""
+    both = [each for each in (old, new) if each and each.generation == generation]
+    if any(each.proving or any(one.read and one.read.urgent for one in each.custodians) for each in both):
+        return False
+    if not (old and old.covered and old.generation == generation):
+        return True
+    return new is not None and new.covered and new.thin <= old.thin
+
+
 class LargestVersion:
     """The room that the largest version takes."""
 
@@ -180,7 +196,7 @@ class LargestVersion:
 
 def _room_of(version: Version) -> int:
     """No less than its `footprint` as a rule, and far quicker to work out for a whole catalog."""
-    size, files = version.manifest.bytes, len(version.manifest.files)
+    size, files = version.packed.bytes, version.packed.file_count
     return size + size // 1000 + (files + 1) * 3 * BLOCK_BYTES
 
 

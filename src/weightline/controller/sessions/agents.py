@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import Any
+from typing import Any, cast
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -24,6 +24,8 @@ from weightline.policy.agent.line import stands_in_line
 from weightline.policy.orders import (
     LargestVersion,
     adoption_for,
+    amended,
+    can_wait,
     custody_for,
     leases_changed,
     orders_for,
@@ -52,7 +54,7 @@ from weightline.protocol.messages import (
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import AdoptServers, ClaimPod, Command, DrainBy, Outcome, RegisterAgent
 from weightline.records.crossings import Passage
-from weightline.records.custody import CustodyOrders
+from weightline.records.custody import Custody, CustodyOrders
 from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
 from weightline.records.levels import LEAST_LEVEL, too_old
@@ -63,7 +65,7 @@ from weightline.records.parts import copy_names
 from weightline.records.pods import PodAccess, PodRequest
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.reports import Presence, Report
-from weightline.records.starts import EndedStart, Start
+from weightline.records.starts import EndedStart, Start, State
 from weightline.records.versions import Version
 
 SILENT_AFTER_S = 2.0
@@ -75,6 +77,8 @@ GREETINGS_A_TICK = 200
 MANIFEST_BYTES_A_BEAT = 4 * 1024 * 1024
 """More than this is sent in parts, one for each of the agent's heartbeats, so that no link chokes on it."""
 UNPAUSED_STARTS, PAUSE_S_A_START, LONGEST_PAUSE_S = 64, 0.000_2, 0.5
+PATIENT_ORDERS_A_TICK = 40
+"""Orders with only such changes of custody as can wait. Each brings a report to every controller."""
 CROWD = 50
 """From this many Hellos a second on, agents are told to put off their spare connections."""
 CALLING_S = 8.0
@@ -97,6 +101,8 @@ class _Session:
     orders: Orders | None = None
     custody: CustodyOrders | None = None
     """As last worked out. It changes far less often than the starts do."""
+    custody_changed: dict[str, None] = field(default_factory=dict)
+    """The versions whose custody has changed since."""
     versions_in_orders: set[str] = field(default_factory=set)
     versions_in_guidance: set[str] = field(default_factory=set)
     unsaved_versions: set[str] = field(default_factory=set)
@@ -104,6 +110,7 @@ class _Session:
     manifest_bytes: int = 0
     """Sent since its last heartbeat."""
     versions_sent_ahead: set[str] = field(default_factory=set)
+    may_need_room: bool = False
     orders_at: float = 0.0
     orders_timer: asyncio.TimerHandle | None = None
     orders_due: bool = False
@@ -151,6 +158,9 @@ class AgentSessions:
         self._hellos_s: deque[float] = deque(maxlen=CROWD)
         self._leaving: dict[_Session, tuple[str, float]] = {}
         """Where each was asked to go, and when. Oldest first."""
+        self._patient: OrderedDict[_Session, float] = OrderedDict()
+        """Since when each has been owed orders that can wait. Oldest first."""
+        self._patient_left = PATIENT_ORDERS_A_TICK
         self._round: float | None = None
         """The present round of reports of progress, while there are rounds."""
         self._invitations_left = 0
@@ -236,11 +246,35 @@ class AgentSessions:
         if any(type(new) is PodAccess for _, new in others):
             changed += [start.machine or "" for start in self._catalog.state.start_of_pod.values()]
         changed += wishes_changed(self._catalog.state, others)
-        leased = self._leases_changed(others)
+        changed += self._note_custody(others)
+        leased = self._leases_changed([pair for pair in others if type(pair[0] or pair[1]) is not Custody])
         for name in dict.fromkeys(changed) | leased:
             if session := self._sessions.get(name):
                 session.custody = None if name in leased else session.custody
                 self._send_orders_soon(session, transitions)
+        self._send_to_patient()
+
+    def _note_custody(self, transitions: list[Transition]) -> list[str]:
+        """Returns the machines that must hear at once. The others take turns, and hear of many changes."""
+        state, pressing, concerned = self._catalog.state, [], dict[_Session, None]()
+        for pair in transitions if self._sessions else ():
+            if type(record := pair[0] or pair[1]) is Custody:
+                sessions = list(filter(None, map(self._sessions.get, leases_changed(state, [pair]))))
+                for session in sessions:
+                    session.custody_changed[record.name] = concerned[session] = None
+                old, new = cast(tuple[Custody | None, Custody | None], pair)
+                if not can_wait(old, new, self._catalog.generation):
+                    pressing += [session.name for session in sessions]
+        for session in concerned:
+            self._patient.setdefault(session, self._clock.awake_s)
+        return pressing + [session.name for session in concerned if session.may_need_room]
+
+    def _send_to_patient(self) -> None:
+        while self._patient and self._patient_left:
+            self._patient_left -= 1
+            session, _ = self._patient.popitem(last=False)
+            if self._sessions.get(session.name) is session:
+                self._send_orders_soon(session, [])
 
     def _send_orders_soon(self, session: _Session, transitions: list[Transition]) -> None:
         """Orders take time in proportion to their size, so large ones gather the changes of small pins."""
@@ -272,8 +306,9 @@ class AgentSessions:
 
     def tick(self) -> None:
         awake_s, listening_s = self._clock.awake_s, self._clock.listening_s
-        self._greetings_left = GREETINGS_A_TICK
+        self._greetings_left, self._patient_left = GREETINGS_A_TICK, PATIENT_ORDERS_A_TICK
         self._greet_waiting()
+        self._send_to_patient()
         while self._heard_s and listening_s - next(iter(self._heard_s.values())) > SILENT_AFTER_S:
             name, self._silent_s[name] = self._heard_s.popitem(last=False)
             self._relay.pass_presence(name, Presence.SILENT)
@@ -349,6 +384,7 @@ class AgentSessions:
 
     def _echo_for(self, session: _Session, active: bool) -> bytes:
         behind_s = self._health.still_s + (LONGEST_PAUSE_S if session.orders_timer else 0)
+        behind_s += self._clock.awake_s - self._patient.get(session, self._clock.awake_s)
         is_stale = behind_s > STALE_AFTER_S or session.orders_due
         if self.crowded or is_stale:
             return frame(Heartbeat(crowded=self.crowded, stale=is_stale))
@@ -452,7 +488,14 @@ class AgentSessions:
                 session.custody = custody_for(
                     catalog.state, machine.name, catalog.generation, self._largest.bytes
                 )
+            elif changed := session.custody_changed:
+                session.custody = amended(
+                    session.custody, catalog.state, machine.name, catalog.generation, changed
+                )
+            session.custody_changed = {}
+            self._patient.pop(session, None)
             orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision, session.custody)
+            session.may_need_room = any(start.state is State.QUEUED for start in orders.starts)
             if machine.deadline:
                 orders = replace(orders, deadline=machine.deadline.seen_from(self._clock.now()))
             versions = {version for start in orders.starts for version in start.spec.versions}
