@@ -62,7 +62,7 @@ class LostNames:
             if version.retired:
                 self._identities.pop(name, None)
             else:
-                self._identities[name] = _identity(version.manifest)
+                self._identities[name] = version.digest
             if not len(self._unnoted) % VERSIONS_A_TURN:
                 await asyncio.sleep(0)
         await asyncio.to_thread(notes.remember, note, SavedNames(self._identities))
@@ -78,7 +78,7 @@ class LostNames:
     async def were_others(self, name: str, offer: Callable[[], dict[str, str]]) -> bool:
         """The same, where only `identities_of` the version are at hand, as when another site saves it."""
         if known := self._catalog.state.versions.get(name) or self._unnoted.get(name):
-            return (known.archived or Archived.of(known.manifest)).identity != offer().get(name)
+            return known.digest != offer().get(name)
         if name in self._identities:
             return self._identities[name] != offer().get(name)
         # Otherwise any copy of that name is another cluster's, which its agent replaces.

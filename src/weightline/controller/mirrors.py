@@ -333,7 +333,7 @@ class Mirrors:
         records = list(state.stored.values()) if with_progress else []
         for name, version in state.versions.items() if with_progress else ():
             if name not in state.stored and not version.purged:
-                records.append(Stored(name, version.manifest.bytes, version.terms.only_in))
+                records.append(Stored(name, version.bytes, version.terms.only_in))
         lacking = [r for r in records if not (r.is_purged or id in r.whole_in) and mirror.admits(r.only_in)]
         uncleared = [each for each in records if each.is_purged and id not in each.cleared_in]
         problems = (f"{each.name}: {each.problem}" for each in (*lacking, *uncleared) if each.problem)

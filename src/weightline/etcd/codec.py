@@ -16,6 +16,7 @@ from weightline.records.base import Data
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence, LiveRecord, Record
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import PackedManifest
 
 HEADER_KEY = b"header"
 FENCE_KEY = b"fence"
@@ -76,7 +77,7 @@ LIVE_PREFIXES = tuple(PREFIXES[kind] for kind in get_args(LiveRecord))
 _KINDS_BY_TAG = {prefix[:-1]: kind for kind, prefix in PREFIXES.items()}
 _DECODERS: dict[type[Record], Any] = {kind: msgpack.Decoder(kind).decode for kind in KINDS}
 _DECODERS[Enrolment] = _decode_enrolment
-_encode = msgpack.Encoder().encode
+_encode = msgpack.Encoder(enc_hook=PackedManifest.encoded).encode
 
 
 def key_of(kind: type[Any], name: str) -> bytes:

@@ -441,7 +441,7 @@ class CatalogState:
         for name in {share.name for manifest in manifests for share in manifest.shares}:
             del self._shares[name]
         if new and new.terms.parts:
-            if not old or (old.manifest, old.terms) != (new.manifest, new.terms):
+            if not old or (old.packed, old.terms) != (new.packed, new.terms):
                 manifests = part_manifests(new.manifest, new.terms.parts)
             for manifest in manifests:
                 self.parts[manifest.version] = part_record(new, manifest)

@@ -61,7 +61,7 @@ class Manifest(Data):
 
     @property
     def bytes(self) -> int:
-        return sum(file.bytes for file in self.files)
+        return sum([file.bytes for file in self.files])
 
     def distinct_files(self) -> dict[str, FileEntry]:
         """The files by digest, since two paths with the same content are stored and moved once."""

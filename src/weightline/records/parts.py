@@ -123,7 +123,8 @@ def part_record(version: Version, manifest: Manifest) -> Version:
 
 def parts_of(version: Version) -> list[Version]:
     """By rank."""
-    return [part_record(version, each) for each in part_manifests(version.manifest, version.terms.parts)]
+    manifests = part_manifests(version.manifest, version.terms.parts) if version.terms.parts else ()
+    return [part_record(version, each) for each in manifests]
 
 
 def copy_record(version: Version, copy: str) -> Version | None:

@@ -67,7 +67,7 @@ class Taken(Data, tag="taken"):
 
     @classmethod
     def by(cls, saved: Version) -> "Taken":
-        files = saved.archived or Archived.of(saved.manifest)
+        files = Archived(saved.bytes, saved.digest)
         return cls.of(saved.name, files, saved.terms, saved.claimant.site, saved.claimant.at)
 
     @property

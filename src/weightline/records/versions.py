@@ -1,11 +1,15 @@
 """A saved model version."""
 
 import re
-from collections.abc import Iterable
+from array import array
+from collections.abc import Iterable, Set
+from functools import lru_cache
 from hashlib import sha256
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar, cast
 
-from msgspec import msgpack
+import zstandard
+from msgspec import Raw, msgpack
+from msgspec.structs import force_setattr
 
 from weightline.records.base import Data
 from weightline.records.deltas import Delta
@@ -16,6 +20,8 @@ from weightline.records.reasons import Reason
 MAX_SOURCE_LENGTH = 1024
 MAX_DAMAGE = 20
 """How many damaged files a version names. The origin itself knows of all."""
+UNPACKED_AT_ONCE = 512
+SAMPLED_FILES = 8
 
 
 def without_secrets(source: str) -> str:
@@ -62,6 +68,47 @@ class Archived(Data):
         return cls(manifest.bytes, sha256(files).hexdigest())
 
 
+class PackedManifest:
+    """A manifest in a quarter of the memory, with what is asked of every version worked out beforehand."""
+
+    __slots__ = ("_compressed", "_hashes", "bytes", "distinct_bytes", "file_count", "identity", "sample")
+
+    def __init__(self, manifest: Manifest) -> None:
+        # The copy gives back the room that the compressor had set aside.
+        self._compressed = bytes(memoryview(zstandard.compress(msgpack.encode(manifest), 1)))
+        summary = Archived.of(manifest)
+        self.bytes, self.identity, self.file_count = summary.bytes, summary.identity, len(manifest.files)
+        sizes = {file.digest: file.bytes for file in manifest.files}
+        self.distinct_bytes = sum(sizes.values())
+        least = self.distinct_bytes // (len(sizes) * SAMPLED_FILES or 1)
+        large = sorted([digest for digest, size in sizes.items() if size > least])
+        self.sample = array("q", list(map(hash, large[:SAMPLED_FILES])))
+        """For the lowest digests among its large files. Versions that share much almost surely share one."""
+        self._hashes = array("q", [hash(file.sha256) for file in manifest.files])
+
+    def may_have(self, hashes: Set[int]) -> bool:
+        """Whether the built-in `hash` of any file's SHA-256 is among these."""
+        return not hashes.isdisjoint(self._hashes)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, PackedManifest) and self._compressed == other._compressed
+
+    def __hash__(self) -> int:
+        return hash(self._compressed)
+
+    def __repr__(self) -> str:
+        return repr(_unpacked(self))
+
+    def encoded(self) -> Raw:
+        """As MessagePack. It is the `enc_hook` of whatever encodes a `Version`."""
+        return Raw(zstandard.decompress(self._compressed))
+
+
+@lru_cache(UNPACKED_AT_ONCE)
+def _unpacked(packed: PackedManifest) -> Manifest:
+    return msgpack.decode(packed.encoded(), type=Manifest)
+
+
 class Terms(Data):
     """What a version's publisher settled for good, beside its bytes."""
 
@@ -91,6 +138,7 @@ class Version(Data, tag="version"):
 
     name: str
     manifest: Manifest
+    """It is kept as `packed`, and unpacked on demand. Work on all versions should ask only `packed`."""
     gpus: int
     published_at: float
     warm: int | None = None
@@ -130,12 +178,25 @@ class Version(Data, tag="version"):
     published_by: str = ""
     """Both are its claim's, so the first publish settles them. Only controllers of 0.9.0 keep them."""
 
+    if TYPE_CHECKING:
+
+        @property
+        def packed(self) -> PackedManifest: ...
+
+    def __post_init__(self) -> None:
+        if isinstance(given := cast(object, self.packed), Manifest):
+            force_setattr(self, "packed", PackedManifest(given))
+
+    @property
+    def bytes(self) -> int:
+        return (self.archived or self.packed).bytes
+
     @property
     def digest(self) -> str:
-        return (self.archived or Archived.of(self.manifest)).identity
+        return (self.archived or self.packed).identity
 
     def has_bytes_of(self, manifest: Manifest) -> bool:
-        return self.archived == Archived.of(manifest) if self.archived else self.manifest.same_bytes(manifest)
+        return self.digest == Archived.of(manifest).identity
 
     @property
     def hub_source(self) -> str:
@@ -149,6 +210,11 @@ class Version(Data, tag="version"):
     @property
     def model(self) -> str:
         return self.name.rpartition(":")[0]
+
+
+if not TYPE_CHECKING:
+    # msgspec goes by a field's slot and not by its name, so making, replacing and decoding work as ever.
+    Version.packed, Version.manifest = Version.manifest, property(lambda version: _unpacked(version.packed))
 
 
 class PurgedManifest(Data, tag="purged"):

@@ -45,7 +45,6 @@ class Renderer:
         self._state = core.catalog.state
         self.attached = Attached(self._state)
         self.doubts = Doubts(self._state, core.telemetry)
-        self._sizes: dict[str, int] = {}
         self._in_use = (0, 0), set[str]()
         self._unknown_until: dict[float, float] = {}
 
@@ -169,7 +168,7 @@ class Renderer:
     def progress(self, start: Start) -> _News:
         if start.group:
             return _together(start, self._news_of_members(start))
-        total_bytes = sum(map(self._size, filter(None, map(self._state.holdable, start.spec.versions))))
+        total_bytes = sum(each.bytes for each in map(self._state.holdable, start.spec.versions) if each)
         return self._core.telemetry.progress(start, total_bytes, self._core.monotonic())
 
     def version(self, version: Version, with_files: bool = True) -> views.VersionView:
@@ -177,7 +176,7 @@ class Renderer:
         delta = None if version.purged else version.delta
         return views.VersionView(
             version=version.name,
-            bytes=self._size(version),
+            bytes=version.bytes,
             gpus=version.gpus,
             files=tuple(views.FileView(file.path, file.bytes, file.sha256) for file in files),
             published_at=version.published_at,
@@ -427,11 +426,6 @@ class Renderer:
             return any(map(self._is_outdated, self._state.bookings(start)))
         machine = self._state.machines.get(start.machine or "")
         return machine is not None and runs_outdated_runtime(machine, self._core.telemetry.holding(start))
-
-    def _size(self, version: Version) -> int:
-        if version.name not in self._sizes:
-            self._sizes[version.name] = (version.archived or version.manifest).bytes
-        return self._sizes[version.name]
 
 
 def _shown(seen: Progress | None) -> views.ProgressView | None:

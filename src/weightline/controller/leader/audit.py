@@ -11,6 +11,7 @@ import random
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 
 from weightline.catalog.catalog import Catalog
+from weightline.controller.sessions.file_users import FileUsers
 from weightline.origin import layout
 from weightline.origin.examiner import Examiner, Unfinished
 from weightline.origin.listing import whole_pages
@@ -323,12 +324,8 @@ class Audit:
 
     async def _having(self, hashes: Collection[str]) -> list[str]:
         """Every version with one of these files, whether or not a machine holds it."""
-        having = []
-        for name in self._unpurged(self._catalog.state.versions):
-            if any(file.sha256 in hashes for file in self._files(name)):
-                having.append(name)
-            await asyncio.sleep(0)
-        return having
+        uses = await FileUsers(self._catalog).of(hashes)
+        return sorted({name for name, _ in uses})
 
     async def _follow_up(self) -> None:
         if changed := self._changed_files:

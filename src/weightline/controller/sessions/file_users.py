@@ -7,7 +7,7 @@ from collections.abc import Collection
 from weightline.catalog.catalog import Catalog
 from weightline.records.manifests import FileEntry
 
-VERSIONS_A_TURN = 50
+VERSIONS_A_TURN = 500
 
 _Uses = dict[str, list[tuple[str, FileEntry]]]
 """By SHA-256."""
@@ -33,9 +33,10 @@ class FileUsers:
     async def _pass(self, wanted: set[str]) -> _Uses:
         uses: _Uses = defaultdict(list)
         async with self._passing:
-            self._next = None
+            self._next, hashes = None, set(map(hash, wanted))
             for count, version in enumerate(list(self._catalog.state.versions.values()), 1):
-                for file in () if version.purged else version.manifest.files:
+                is_candidate = not version.purged and version.packed.may_have(hashes)
+                for file in version.manifest.files if is_candidate else ():
                     if file.sha256 in wanted:
                         uses[file.sha256].append((version.name, file))
                 if not count % VERSIONS_A_TURN:

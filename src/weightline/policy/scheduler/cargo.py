@@ -34,7 +34,7 @@ def record_of(state: CatalogState, tree: str) -> Version:
 
 
 def bytes_of(state: CatalogState, copy: str) -> int:
-    return record.manifest.bytes if (record := state.holdable(copy)) else 0
+    return record.packed.bytes if (record := state.holdable(copy)) else 0
 
 
 def split_of(state: CatalogState, copy: str) -> tuple[Share, ...]:

@@ -18,7 +18,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.custody import CUSTODIANS, Custodian, Custody, CustodyReport, Read
 from weightline.records.leases import Purpose, lease_name
 from weightline.records.machines import Duty
-from weightline.records.versions import Archived, Version
+from weightline.records.versions import Version
 
 MOST_COMPARED = 24
 MOST_OF_A_RACK = 8
@@ -183,7 +183,7 @@ class Handover:
                 custodians[name] = replace(each, read=replace(each.read, urgent=True))
 
     def _ask(self, name: str, fresh: bool) -> None:
-        read = Read(self._cache.revision + 1, Archived.of(self._version.manifest).identity, fresh)
+        read = Read(self._cache.revision + 1, self._version.packed.identity, fresh)
         self._custodians[name] = replace(self._custodians[name], read=read)
 
     def _firm(self) -> list[str]:

@@ -35,7 +35,7 @@ class Startups:
         return median(min(timed.values(), key=lambda each: abs(each[0] - size))[1]), False
 
     def _size(self, name: str) -> int:
-        return self._versions[name].manifest.bytes if name in self._versions else 0
+        return self._versions[name].packed.bytes if name in self._versions else 0
 
     def _learn_prestart(self, start: Start) -> float | None:
         """Tells the planner, and returns this start's seconds. None if its agent has not said."""

@@ -242,10 +242,10 @@ def archive_purged(cache: SchedulerCache) -> None:
 
 def _archive(cache: SchedulerCache, version: Version) -> int:
     """Moves a purged version's manifest out of the image, and returns how many files that had."""
-    manifest = version.manifest
     # While a machine holds a copy, the planner needs the files' sizes.
-    if not (version.purged and manifest.files) or cache.state.holding_any(version.name):
+    if not (version.purged and version.packed.file_count) or cache.state.holding_any(version.name):
         return 0
+    manifest = version.manifest
     cache.write(PurgedManifest(version.name, manifest, version.delta))
     empty = replace(manifest, files=(), folders=())
     cache.write(replace(version, manifest=empty, delta=None, archived=Archived.of(manifest)))

@@ -96,7 +96,7 @@ class CopyIndex:
             record = replace(record, warm=0, keep=0)
         first, version.record, version.footprint = version.record is None, record, None
         if record and first:
-            version.bytes, version.gpus = sum(version.files().values()), max(1, record.gpus)
+            version.bytes, version.gpus = record.packed.distinct_bytes, max(1, record.gpus)
         if record and record.delta:
             version.bases = partial(self._bases_of, version.name)
         self.shared_files.review(version)
