@@ -16,7 +16,7 @@ from contextlib import suppress
 from bench.real_machines.plan import PORTS, Node, Plan
 
 MTU = 9000
-BURST_S, QUEUE_S = 0.02, 0.05
+BURST_S, QUEUE_S = 0.02, 0.1
 UPLINK = "uplink"
 _WIRE = f"mtu {MTU} gso_max_segs 1"
 
