@@ -757,6 +757,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [origin_on_an_unmounted_disk_confirms_publishes](bugs/origin_on_an_unmounted_disk_confirms_publishes.md) | The own origin served an empty folder in place of its disk |
 | [origin_rot_then_last_copy_evicted](bugs/origin_rot_then_last_copy_evicted.md) | Rot at the origin cost the last good copy |
 | [origin_serves_what_it_cannot_open](bugs/origin_serves_what_it_cannot_open.md) | The own origin confirmed an object that it could no longer open |
+| [origins_reader_overran_its_link](bugs/origins_reader_overran_its_link.md) | The origin's reader overran its own link |
 | [other_scheme_misses_the_origins_options](bugs/other_scheme_misses_the_origins_options.md) | A source in the origin's bucket got none of its options under another scheme |
 | [other_site_calls_a_mended_version_lost](bugs/other_site_calls_a_mended_version_lost.md) | A site called a version lost after another had mended it |
 | [other_site_gives_a_served_name_other_bytes](bugs/other_site_gives_a_served_name_other_bytes.md) | Another site saved other bytes under a name that was being served |

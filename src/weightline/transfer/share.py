@@ -5,6 +5,7 @@ stripes of other machines. So each starts from an even share, and goes above it 
 """
 
 import math
+from collections import deque
 from collections.abc import Sequence
 
 from weightline.records.plans import StripeState
@@ -16,6 +17,12 @@ SURE_S = 0.7
 """The least time over which the link's rate is measured.
 
 Over less, a few chunks that end together look faster than the link.
+"""
+SUSTAINED_LOOKS, LULL = 30, 0.2
+"""The origin is paced by the mean of so many looks, in which no stripe had under that part of its share.
+
+Its ranges end in batches, so single looks show more than the link carries. A pace that follows them fills the
+queue, which makes larger batches.
 """
 FORWARDING_S = 3.0
 FORWARDING = 1.3
@@ -76,6 +83,9 @@ class LinkShare:
         self._origin_gain = 1.2
         self._link_bytes_per_s = 0
         """The most that all stripes have brought in together."""
+        self._totals = deque[int](maxlen=SUSTAINED_LOOKS)
+        self._sustained_bytes_per_s = 0.0
+        """The best mean of `_totals` while it was full."""
 
     def kept(self, waited_for: bool, now: float) -> None:
         """Records that a chunk was stored, and whether a peer was waiting for it."""
@@ -99,11 +109,11 @@ class LinkShare:
         The origin sends plain bytes, which must keep up with peers that take `packed_share` of them. That can
         be 0 for a moment, since a chunk's bytes on the link may be counted a sample before the chunk.
         """
-        even = self._even(stripes)
+        even, link = self._even(stripes, sustained=True), self._sustained()
         # Until some peer has waited for it, nothing shows that it is ahead, so it counts as late.
         is_late = self._is_waited_for or self._waited_for_at == -math.inf
-        if not is_late and self._link_bytes_per_s:  # Stripes that do not flow yet will need their shares too.
-            even = self._link_bytes_per_s / max(sum(each.lacking_bytes > 0 for each in stripes), 1)
+        if not is_late and link:  # Stripes that do not flow yet will need their shares too.
+            even = link / max(sum(each.lacking_bytes > 0 for each in stripes), 1)
         gain = self._origin_gain * (ORIGIN_STEP if is_late else 1 / ORIGIN_STEP)
         self._origin_gain = min(max(gain, LEAST_FROM_ORIGIN), MOST_FROM_ORIGIN)
         return even * self._origin_gain / (packed_share or 1) if even < FAST_BYTES_PER_S else math.inf
@@ -129,10 +139,19 @@ class LinkShare:
     def _forwards(self, now: float) -> bool:
         return now < self._waited_for_at + FORWARDING_S
 
-    def _even(self, stripes: Sequence[StripeState]) -> float:
+    def _sustained(self) -> float:
+        return self._sustained_bytes_per_s or sum(self._totals) / max(len(self._totals), 1)
+
+    def _even(self, stripes: Sequence[StripeState], sustained: bool = False) -> float:
         """The link's best rate, divided evenly among the stripes that are flowing."""
         flowing = [each for each in stripes if each.measured_s > MIN_MEASURED_S]
-        link = max(self._link_bytes_per_s, sum(each.bytes_per_s for each in flowing))
-        if all(each.measured_s > SURE_S for each in flowing):
-            self._link_bytes_per_s = link
-        return link / max(len(flowing), 1)
+        total, count = sum(each.bytes_per_s for each in flowing), max(len(flowing), 1)
+        if flowing and all(each.measured_s > SURE_S for each in flowing):
+            self._link_bytes_per_s = max(self._link_bytes_per_s, total)
+            if all(each.bytes_per_s > LULL * total / count for each in flowing):
+                self._totals.append(total)
+            if len(self._totals) == SUSTAINED_LOOKS:
+                self._sustained_bytes_per_s = max(
+                    self._sustained_bytes_per_s, sum(self._totals) / SUSTAINED_LOOKS
+                )
+        return max(self._sustained() if sustained else self._link_bytes_per_s, total) / count

@@ -107,6 +107,15 @@ def test_a_reader_that_is_ahead_eases_off_but_does_not_follow_a_lull_in_the_othe
     assert link.run(1000, 10, times=100) == pytest.approx(1000 * LEAST_FROM_ORIGIN)
 
 
+@pytest.mark.parametrize("before", [0, 50])
+def test_a_reader_does_not_take_ranges_that_ended_together_for_a_faster_link(before: int) -> None:
+    link = Link(ORIGIN)
+    link.run(1000, 1000, times=1 + before, waited_for=True)
+    link.run(2000, 1000, times=3)
+    link.run(400, 1000, times=5)
+    assert link.run(1000, 1000, times=100) == pytest.approx(1000, rel=0.06)
+
+
 def test_a_reader_whose_peers_wait_does_not_ease_off_between_two_chunks() -> None:
     link = Link(ORIGIN, ticks_a_chunk=4)
     assert link.run(1000, 1000, times=101, waited_for=True) == 1000 * MOST_FROM_ORIGIN
