@@ -166,6 +166,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [machines_left_each_other_a_last_copy_in_turn](bugs/machines_left_each_other_a_last_copy_in_turn.md) | Two machines left each other a last copy, in turn and without end |
 | [old_releases_cross_the_link_whole](bugs/old_releases_cross_the_link_whole.md) | Each old release crossed a site's link whole before it was evicted |
 | [passes-without-a-record](passes-without-a-record.md) | Ending the pass of a token that nobody knows | Passes [now last minutes](bugs/pass_outlives_a_revocation.md) |
+| [indexes-at-the-origin](indexes-at-the-origin.md) | How a purge and a small site's restore avoid listing the origin | |
 | [publishing-among-many-sites](publishing-among-many-sites.md) | Short looks at the origin, and shared writes of the register | |
 | [fleet-in-a-file](fleet-in-a-file.md) | `apply` as a client, files that are cut short, its times, and restarts that make no release | |
 | [provenance-and-signatures](provenance-and-signatures.md) | Where a version's source is kept, and hashing the bytes for a signature | |

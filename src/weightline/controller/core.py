@@ -39,6 +39,7 @@ from weightline.controller.sessions.visitors import Visitors
 from weightline.controller.store_risks import StoreRisks
 from weightline.controller.submitter import RETRY_S, Submitter
 from weightline.controller.surroundings import Surroundings
+from weightline.controller.sweeping import keep_sweeping
 from weightline.net.channel import Channel
 from weightline.net.pki.identity import Role
 from weightline.net.pki.tokens import TokenFile
@@ -228,6 +229,7 @@ class Core:
             ):
                 tasks.create_task(work())
             tasks.create_task(keep_telling_neighbours(self))
+            tasks.create_task(keep_sweeping(self))
             tasks.create_task(self.departures.see_off(lambda: self.leader() == self.config.name, self.now))
             tasks.create_task(self.origin_probe.run())
             tasks.create_task(

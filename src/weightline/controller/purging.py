@@ -16,7 +16,6 @@ from weightline.origin.tasks import in_parallel
 from weightline.policy.needs import refuse_new_purge
 from weightline.policy.scheduler.versions import require_retired
 from weightline.policy.sites.places import unknown_version
-from weightline.publish.abandoned import abort_old_uploads
 from weightline.records.commands import PurgeVersion, RetireVersion
 from weightline.records.deltas import all_stored
 from weightline.records.manifests import Manifest
@@ -113,8 +112,13 @@ async def clear(core: "Core", withdrawn: Sequence[Version]) -> None:
 
 async def _clear(core: "Core", purged: Sequence[Version], force: bool, consenting: Collection[str]) -> Purged:
     known, whole = core.catalog.state.versions, [await with_files(core.catalog, each) for each in purged]
-    others = [all_stored(each.manifest, each.delta) for each in known.values() if not each.purged]
     first, *more = manifests = [all_stored(each.manifest, each.delta) for each in whole]
+    hashes = {hash(file.sha256) for manifest in manifests for file in manifest.files}
+    others = [
+        all_stored(v.manifest if v.packed.may_have(hashes) else Manifest(first.format, v.name, ()), v.delta)
+        for v in known.values()
+        if not v.purged
+    ]
     if core.names.are_shared:
         # The origin may have lost the holds of other sites' versions.
         files = tuple(file for manifest in manifests for file in manifest.files)
@@ -154,9 +158,7 @@ async def delete_files(
     freed = 0
     if doomed := [manifests[name] for name in users if not users[name]]:
         spared = [*others, *(manifests[name] for name in users if users[name])]
-        spared += await core.origin.unheld_beyond([each.version for each in (*doomed, *spared)])
-        freed = await core.origin.purge(doomed[0], spared, core.now(), *doomed[1:])
-        await abort_old_uploads(core.origin.bucket.access, core.now())
+        freed = await core.origin.purge(doomed[0], spared, *doomed[1:])
     return Purged(manifest.version, freed, users[manifest.version])
 
 

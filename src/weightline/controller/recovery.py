@@ -195,6 +195,15 @@ class Recovery:
     def saver_ids(self) -> set[str]:
         return savers_of(self.facts) | self._catalog.predecessors | {self._catalog.cluster}
 
+    def seal(self, facts: Lasting) -> str | None:
+        """Only a site restores from its own notes alone, since it imports at first use what they lack."""
+        me, savers = self._sites.me, savers_of(facts) | self.saver_ids()
+        return (
+            neighbours.seal_of(self._catalog.cluster, savers, me)
+            if me and shares_names(self._sites)
+            else None
+        )
+
     def remember(self, facts: Lasting) -> None:
         self._unsaved.append(facts)
         self._saving.request()
@@ -309,9 +318,11 @@ class Recovery:
                 await leave_witness(self._origin.bucket)
                 inherited, facts = await self._inherited(), await self._whole_facts(stores)
                 await self._repeat(self._lost(Lasting(sites=facts.sites)))
+                seal = self.seal(facts) if catalog.recovering and not of_all else None
+                among = await neighbours.saved_under(seal, stores) if seal else None
                 for store in stores:
                     known = {*catalog.state.versions, *(each.claim.manifest.version for each in beyond)}
-                    beyond += await store.saved_beyond(known)
+                    beyond += await store.saved_beyond(known, among=among)
             if shares_names(self._sites):
                 # Whoever names one of the others finishes its vote.
                 beyond = [each for each in beyond if each.is_settled]

@@ -14,7 +14,7 @@ from weightline.controller.recovery import savers_of
 from weightline.etcd.backup import check_backup, records_in
 from weightline.etcd.lasting import Lasting
 from weightline.etcd.reconciling import Keys
-from weightline.origin import neighbours
+from weightline.origin import layout, neighbours
 from weightline.policy.sites.places import is_guest
 from weightline.records.machines import Enrolment
 from weightline.records.manifests import Manifest
@@ -60,7 +60,10 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
             ):
                 lists[lost] = _without_decisions(lists[lost])
         if not manifests:
-            claimed = await core.origin.saved_beyond(())
+            # A backup that names its cluster shows by itself whose it is.
+            is_plain = info.cluster and not (drill or take_over)
+            among = await asyncio.to_thread(_hashed_names_in, path) if is_plain else None
+            claimed = await core.origin.saved_beyond((), among=among)
             manifests = {each.claim.manifest.version: each.claim.manifest for each in claimed}
             # A claim that names no cluster would make every new one seem to be in use.
             own = savers_of(facts) - ({""} if drill or take_over else set())
@@ -109,6 +112,10 @@ def _without_decisions(facts: Lasting) -> Lasting:
         serials=facts.serials,
         predecessors=facts.predecessors,
     )
+
+
+def _hashed_names_in(backup: Path) -> set[str]:
+    return {layout.name_hash_in(layout.version_key(each.name)) for each in records_in(backup, Version)}
 
 
 def _is_a_guests(backup: Path) -> bool:

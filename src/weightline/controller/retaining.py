@@ -39,7 +39,7 @@ if TYPE_CHECKING:
 
 LOOK_EVERY_S = 2.0
 REST = (9.0, 600.0)
-"""A purge lists the whole origin. So a rest of so many times its length follows, up to so many seconds."""
+"""A purge may list the origin. So a rest of so many times its length follows, up to so many seconds."""
 RECHECK_S = 3600.0
 MOST_AT_ONCE = 64
 RULES_A_LOOK = 100

@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Collection
 from contextlib import suppress
+from functools import partial
 from itertools import groupby, islice
 from typing import TYPE_CHECKING
 
@@ -19,7 +20,7 @@ from weightline.records.reasons import WeightlineError
 if TYPE_CHECKING:
     from obstore import ObjectMeta
 
-_FEW_FILES = 48
+_FEW_FILES, _LEAST_A_PAGE = 48, 8
 _WITNESSES = 4
 """So many other objects of a bucket are tried, to tell a denied object from a denied bucket."""
 
@@ -50,13 +51,18 @@ class Copies:
         """
         wanted = unsettled = sorted(set(hashes))
         listings: list[dict[str, int]] = []
-        if len(wanted) <= _FEW_FILES or not self._may_skim:
+        if len(wanted) <= _FEW_FILES or not self._may_skim or await self._are_far_apart(wanted):
             listings = await in_parallel(lambda sha256: self._bucket.sizes(f"{FILES}/{sha256}"), wanted)
             unsettled = [one for one, sizes in zip(wanted, listings, strict=True) if surely and not sizes]
-        lanes = [list(lane) for _, lane in groupby(unsettled, key=lambda sha256: int(sha256[0], 16) // 4)]
+        lanes = [list(lane) for _, lane in groupby(unsettled, key=partial(bisect_right, "48c"))]
         listings += await in_parallel(self._skim, lanes)
         found = copies_in({key: size for sizes in listings for key, size in sizes.items()})
         return {sha256: found.get(sha256, []) for sha256 in wanted}
+
+    async def _are_far_apart(self, wanted: list[str]) -> bool:
+        """Whether a page of a listing passes so few of them that a look at each costs less."""
+        page = await anext(self._bucket.pages(FORMAT, just_before(f"{FILES}/{wanted[0]}")), None) or []
+        return len(page) >= PAGE_KEYS and page[-1]["path"] < f"{FILES}/{wanted[_LEAST_A_PAGE]}"
 
     async def _skim(self, wanted: list[str]) -> dict[str, int]:
         """Lists pages, jumping over stretches with none of these hashes: at most a request for each."""

@@ -4,10 +4,13 @@
     files/data/NAME     a mark on bytes that an interrupted publish left with no such copy
     data/ID             the bytes of a copy, unless they fit in one chunk
     holds/VERSION/ID    the hashes that a version needs, written before they are looked up, or a mark on them
+    uses/SHA256/HOLD    that hold has this hash
+    uses/complete/ID    every hold of that cluster has those entries
     versions/VERSION    the manifest and terms that own a name, for ever, and the list of its delta files
     versions/*.purged   the version of that name has been purged
     versions/*.purging  its purge has begun and not ended, so no further cluster may save it
     versions/*.by-ID    that cluster has saved the version too, although the claim is another's
+    saved/ID/VERSION    that site has saved or imported the version, which its restore therefore reads
     spares/VERSION      a second copy of versions/VERSION, written once the name is settled
     backups/ID/...      that cluster's backups of its catalog, encrypted
     catalogs/ID/...     that cluster's lists of what a restore must not undo
@@ -50,7 +53,9 @@ FILES = f"{FORMAT}/files"
 DATA = f"{FORMAT}/data"
 DATA_MARKS = f"{FILES}/data"
 HOLDS = f"{FORMAT}/holds"
+USES = f"{FORMAT}/uses"
 VERSIONS = f"{FORMAT}/versions"
+SAVED = f"{FORMAT}/saved"
 SPARES = f"{FORMAT}/spares"
 BACKUPS = f"{FORMAT}/backups"
 CATALOGS = f"{FORMAT}/catalogs"
@@ -306,6 +311,10 @@ def purging_key(version: str) -> str:
 
 def saver_key(version: str, cluster: str) -> str:
     return f"{VERSIONS}/{_hashed(version)}{_SAVER}{cluster}"
+
+
+def saved_key(version: str, cluster: str) -> str:
+    return f"{SAVED}/{cluster}/{_hashed(version)}"
 
 
 def savers_in(keys: Iterable[str]) -> dict[str, set[str]]:

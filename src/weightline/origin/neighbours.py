@@ -4,12 +4,14 @@ Each fact is an empty object in the folder of the cluster that it is about, and 
 """
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket
 from weightline.origin.listing import whole_sizes
 from weightline.origin.store import Origin
+from weightline.origin.tasks import in_parallel
+from weightline.records.sites import Site
 
 CLUSTERS = f"{layout.FORMAT}/clusters"
 TAKEN_OVER = "taken-over-by"
@@ -41,6 +43,17 @@ async def read(bucket: Bucket, cluster: str = "") -> defaultdict[str, dict[str, 
 async def inherited_by(bucket: Bucket, heirs: Collection[str]) -> set[str]:
     """The clusters of which one of these has all that it was to inherit. What they did later is their own."""
     return {lost for lost, by in (await read(bucket))[TAKEN_OVER].items() if not by.isdisjoint(heirs)}
+
+
+def seal_of(cluster: str, savers: Collection[str], site: Site) -> str:
+    """Shows that the cluster's folder under saved/ has all that these have saved, up to that tenure."""
+    return layout.saved_key(" ".join([site.fleet, site.name, str(site.tenure), *sorted(savers)]), cluster)
+
+
+async def saved_under(seal: str, stores: Sequence[Origin]) -> set[str] | None:
+    """The hashed names that any store has beside the seal. None unless the first, the origin, has that."""
+    listings = await in_parallel(lambda store: whole_sizes(store.bucket, seal.rpartition("/")[0]), stores)
+    return {key.rpartition("/")[2] for keys in listings for key in keys} if seal in listings[0] else None
 
 
 async def may_lack_notes(origin: Origin, version: str) -> bool:

@@ -7,27 +7,27 @@ So at least one sees the other, and either the purge spares the copy or the publ
 
 import asyncio
 from array import array
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 
-import msgspec
-
-from weightline.origin import layout
+from weightline.origin import layout, uses
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
 from weightline.origin.layout import ABANDONED_S, Kind, StoredCopy
-from weightline.origin.listing import read_listed, whole_pages, whole_sizes
+from weightline.origin.listing import whole_pages, whole_sizes
 from weightline.origin.tasks import in_parallel
-from weightline.records.manifests import Manifest
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.reasons import WeightlineError
 
-_VERSIONS_AT_A_TIME = 500
+VERSIONS_AT_A_TIME = 500
+
+NeededAmong = Callable[[tuple[FileEntry, ...]], Awaitable[Collection[str]]]
 
 
 class Purge:
-    """The deletion of those files of some versions that no other version needs.
+    """The deletion of those files that no version needs.
 
-    Its listings can be strict, since the purged version has keys under versions/, which sorts late.
+    Its listings can be strict, since the witness or a purged version's keys sort after them.
     """
 
     def __init__(self, bucket: Bucket, copies: Copies, now: float, holds: "dict[str, array[int]]") -> None:
@@ -37,26 +37,35 @@ class Purge:
         self._copies = copies
         self._abandoned_before = now - ABANDONED_S
 
-    async def run(self, purged: Sequence[Manifest], others: Sequence[Manifest]) -> int:
-        used: dict[str, int] = {}
-        known: set[str] = set()
-        for count, other in enumerate(others, 1):
-            used.update((file.sha256, file.bytes) for file in other.files)
-            known.add(layout.holds_folder(other.version))
-            if count % _VERSIONS_AT_A_TIME == 0:
-                await asyncio.sleep(0)
-        await in_parallel(self._give_up, [manifest.version for manifest in purged])
-        await self._drop_abandoned_holds(known)
-        doomed, unlisted = await self._survey(used, {file.sha256 for each in purged for file in each.files})
-        freed = await self._clear_unrecorded({used[sha256] for sha256 in unlisted})
-        freed += await self._delete_unheld(doomed, known)
-        await in_parallel(self._bucket.delete, [layout.purging_key(each.version) for each in purged])
+    async def run(self, purged: Collection[str], free: Collection[str], saved: Collection[str]) -> int:
+        """Deletes those `free` files that nothing holds. The holds of the `saved` versions need no look."""
+        await in_parallel(self._give_up, purged)
+        freed = await self._delete_unheld(await self._copies_of(free), set(map(layout.holds_folder, saved)))
+        await in_parallel(self._bucket.delete, map(layout.purging_key, purged))
         return freed
 
     async def only_own(self, purged: Manifest, needed: Collection[str]) -> None:
         await self._give_up(purged.version)
-        found = await self._copies.find({file.sha256 for file in purged.files}.difference(needed))
-        await self._delete_unheld([copy for copies in found.values() for copy in copies], set())
+        own = {file.sha256 for file in purged.files}
+        await self._delete_unheld(await self._copies_of(own.difference(needed)), set())
+
+    async def sweep(self, others: Iterable[Manifest], needed_among: NeededAmong) -> int:
+        """Deletes what publishes have left that never finished. It lists every object."""
+        used, known = dict[str, int](), set[str]()
+        for count, other in enumerate(others, 1):
+            used.update((file.sha256, file.bytes) for file in other.files)
+            known.add(layout.holds_folder(other.version))
+            if count % VERSIONS_AT_A_TIME == 0:
+                await asyncio.sleep(0)
+        await self._drop_abandoned_holds(known)
+        old, unlisted = await self._survey(used)
+        freed = await self._clear_unrecorded({used[sha256] for sha256 in unlisted})
+        old = await self._unheld(old, known)
+        needed = await needed_among(tuple(copy.entry(copy.id) for copy in old)) if old else ()
+        return freed + await self._delete_unheld([copy for copy in old if copy.sha256 not in needed], known)
+
+    async def _copies_of(self, hashes: Collection[str]) -> list[StoredCopy]:
+        return [copy for copies in (await self._copies.find(hashes)).values() for copy in copies]
 
     async def _delete_unheld(self, doomed: list[StoredCopy], known: set[str]) -> int:
         # A mark is for good, and the cluster that holds the copy would take it for a sign of damage.
@@ -67,10 +76,17 @@ class Purge:
     async def _give_up(self, version: str) -> None:
         await self._bucket.put(layout.purged_key(version), b"")
         own_holds = await whole_sizes(self._bucket, layout.holds_folder(version), strict=True)
-        await in_parallel(self._bucket.delete, own_holds)
+        await in_parallel(lambda hold: self._drop(*hold), own_holds.items())
+
+    async def _drop(self, hold: str, size: int) -> None:
+        hashes = None
+        with suppress(WeightlineError):  # An entry with no hold costs a later purge only a look.
+            hashes = await uses.read_hold(self._bucket, hold, size)
+        await uses.drop_hold(self._bucket, hold, hashes or ())
 
     async def _unheld(self, copies: list[StoredCopy], known: set[str]) -> list[StoredCopy]:
-        holds = await whole_sizes(self._bucket, layout.HOLDS, strict=True) if copies else {}
+        users = await uses.users_of(self._bucket, {copy.sha256 for copy in copies}) if copies else ()
+        holds = await holds_of(self._bucket, users)
         unknown = [(key, size) for key, size in holds.items() if key.rpartition("/")[0] not in known]
         free = {hash(copy.sha256) for copy in copies}
         for held in await in_parallel(lambda hold: self._held_by(*hold), unknown):
@@ -82,9 +98,10 @@ class Purge:
 
         If a clock is wrong one may be about to, so these too are marked before the last look.
         """
+        holds = await holds_of(self._bucket, None)
         old = [
             key
-            for key in await whole_sizes(self._bucket, layout.HOLDS, strict=True)
+            for key in holds
             if key.rpartition("/")[0] not in known and not layout.is_mark(key)
             if (hold_id := layout.id_in(key)) and self._is_old(hold_id)
         ]
@@ -92,14 +109,14 @@ class Purge:
         # To a purge that knows no such marks, one is a hold on nothing.
         await in_parallel(lambda hold: self._bucket.put(layout.hold_mark_key(hold), b"[]"), abandoned)
         abandoned = await self._unclaimed(abandoned)
-        await in_parallel(self._bucket.delete, abandoned)
+        await in_parallel(lambda hold: self._drop(hold, holds[hold]), abandoned)
         await in_parallel(self._bucket.delete, map(layout.hold_mark_key, abandoned))
 
     async def _unclaimed(self, holds: list[str]) -> list[str]:
-        keys = await whole_sizes(self._bucket, layout.VERSIONS) if holds else {}
+        keys = await whole_sizes(self._bucket, layout.VERSIONS, strict=True) if holds else {}
+        keys |= await whole_sizes(self._bucket, layout.SPARES, strict=True) if holds else {}
         purged = {layout.name_hash_in(key) for key in keys if key.endswith(".purged")}
         claimed = set(map(layout.name_hash_in, keys)) - purged
-        # The purged version's own keys are there, so a listing with none cannot be right.
         return [hold for hold in holds if keys and layout.name_hash_in(hold) not in claimed]
 
     async def _clear_unrecorded(self, spared_sizes: set[int]) -> int:
@@ -123,14 +140,11 @@ class Purge:
     async def _without_record(self, ids: set[str]) -> set[str]:
         if ids:
             async for page in whole_pages(self._bucket, layout.FILES, strict=True):
-                ids = ids - {layout.id_in(one["path"]) for one in page if not layout.is_mark(one["path"])}
+                ids -= {layout.id_in(one["path"]) for one in page if not layout.is_mark(one["path"])}
         return ids
 
-    async def _survey(self, used: Collection[str], purged: set[str]) -> tuple[list[StoredCopy], set[str]]:
-        """The copies to delete, and those of the `used` hashes that have no stored copy.
-
-        The first are the purged version's own, and those of publishes that never finished.
-        """
+    async def _survey(self, used: Collection[str]) -> tuple[list[StoredCopy], set[str]]:
+        """The old copies of other hashes than `used`, and those of the `used` that have no stored copy."""
         sizes: dict[str, int] = {}
         unlisted = set(used)
         async for page in whole_pages(self._bucket, layout.FILES, strict=True):
@@ -142,22 +156,16 @@ class Purge:
                 if any(copy.kind is Kind.STORED and not copy.unfit for copy in found)
             )
         copies = (copy for found in layout.copies_in(sizes).values() for copy in found)
-        return [copy for copy in copies if copy.sha256 in purged or self._is_old(copy.id)], unlisted
+        return [copy for copy in copies if self._is_old(copy.id)], unlisted
 
     def _is_old(self, made_id: str) -> bool:
         return layout.made_at(made_id) < self._abandoned_before
 
     async def _held_by(self, hold: str, size: int) -> Sequence[int]:
         """Eight bytes for each file, since a collision only spares one. No hold is ever written again."""
-        if hold in self._holds or (content := await read_listed(self._bucket, hold, size)) is None:
+        if hold in self._holds or (hashes := await uses.read_hold(self._bucket, hold, size)) is None:
             return self._holds.get(hold, ())
-        try:
-            return self._holds.setdefault(
-                hold, array("q", map(hash, msgspec.json.decode(content, type=list[str])))
-            )
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            message = f"{hold} is damaged at the origin, so the files that it protects are unknown"
-            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+        return self._holds.setdefault(hold, array("q", map(hash, hashes)))
 
     async def _delete(self, copy: StoredCopy) -> int:
         """Deletes a copy's objects, in an order that lets a repeated purge finish the job."""
@@ -169,3 +177,10 @@ class Purge:
         await self._bucket.delete(copy.key)
         await self._bucket.delete(copy.mark_key)
         return 0 if copy.kind is Kind.LINKED else copy.bytes
+
+
+async def holds_of(bucket: Bucket, hashed_names: Collection[str] | None) -> dict[str, int]:
+    """The sizes of those versions' holds, or of all."""
+    folders = [layout.HOLDS] if hashed_names is None else [f"{layout.HOLDS}/{each}" for each in hashed_names]
+    found = await in_parallel(lambda folder: whole_sizes(bucket, folder, strict=True), folders)
+    return {key: size for sizes in found for key, size in sizes.items()}

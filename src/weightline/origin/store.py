@@ -1,24 +1,25 @@
 """The origin: it keeps every version's bytes, and ties each name to the same bytes for ever."""
 
+import asyncio
 import logging
 import time
 from array import array
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterable, Sequence
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterable, Iterator, Sequence
+from contextlib import aclosing, contextmanager, suppress
 
 import msgspec
 
 from weightline.common.chunks import HASH_BYTES, Buffer, hash_chunks
 from weightline.common.config import OriginAccess
 from weightline.net.network import Network
-from weightline.origin import layout
+from weightline.origin import layout, uses
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.copies import Copies
 from weightline.origin.layout import Claim, Kind, StoredCopy
 from weightline.origin.listing import exists, leave_witness, read_listed, whole_pages, whole_sizes
 from weightline.origin.passes import is_pass
 from weightline.origin.providers import Provider
-from weightline.origin.purge import Purge
+from weightline.origin.purge import VERSIONS_AT_A_TIME, NeededAmong, Purge, holds_of
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.base import Data
 from weightline.records.deltas import all_stored
@@ -176,7 +177,7 @@ class Origin:
         hashes = sorted({sha256 for _, _, sha256 in files}.union(also_held))
         hold = f"{layout.holds_folder(version)}/{hold_id or layout.new_id()}"
         try:
-            await self.bucket.put(hold, msgspec.json.encode(hashes))
+            await uses.put_hold(self.bucket, hold, hashes)
         except Gone:
             raise WeightlineError(
                 Code.ORIGIN_UNAVAILABLE, f"{self.bucket.access.url} does not exist"
@@ -185,7 +186,7 @@ class Origin:
             entries = await self.entries(files)
         except WeightlineError:
             with suppress(WeightlineError):
-                await self.bucket.delete(hold)
+                await uses.drop_hold(self.bucket, hold, hashes)
             raise
         return Manifest(MANIFEST_FORMAT, version, entries, tuple(sorted(folders)))
 
@@ -241,8 +242,13 @@ class Origin:
             await self._create(spare, claim.encoded())
 
     async def _create(self, key: str, content: bytes) -> bool:
-        try:
+        with self._writing():
             return await self.bucket.create(key, content)
+
+    @contextmanager
+    def _writing(self) -> Iterator[None]:
+        try:
+            yield
         except Gone:
             message = f"{self.bucket.access.url} answers 404 to a write"
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
@@ -257,7 +263,7 @@ class Origin:
 
     async def leave_note(self, version: str, cluster: str) -> None:
         """A site leaves one beside its own claim too, so that the loss of that does not free the name."""
-        await self._put(layout.saver_key(version, cluster))
+        await in_parallel(self._put, (layout.saver_key(version, cluster), layout.saved_key(version, cluster)))
 
     async def adopt(self, claim: Claim, cluster: str) -> bool:
         """As `note_saved`. It also holds the files, if their publisher's hold has gone."""
@@ -273,9 +279,10 @@ class Origin:
             return False
         hold = f"{folder}/{layout.new_id()}"
         hashes = sorted({file.sha256 for file in all_stored(claim.manifest, claim.delta).files})
-        await self._put(hold, msgspec.json.encode(hashes))
+        with self._writing():
+            await uses.put_hold(self.bucket, hold, hashes)
         if is_given_up := await self._is_given_up(name):
-            await self.bucket.delete(hold)
+            await uses.drop_hold(self.bucket, hold, hashes)
         return not is_given_up
 
     async def _is_given_up(self, version: str) -> bool:
@@ -288,8 +295,11 @@ class Origin:
 
     async def _objects_of(self, version: str) -> dict[str, int]:
         """The sizes of its claim and of the notes beside that."""
-        stem, listed = layout.version_key(version).removesuffix(".json"), dict[str, int]()
-        async with aclosing(whole_pages(self.bucket, layout.VERSIONS, after=stem)) as pages:
+        return await self._beside(layout.version_key(version))
+
+    async def _beside(self, key: str) -> dict[str, int]:
+        stem, listed = key.removesuffix(".json"), dict[str, int]()
+        async with aclosing(whole_pages(self.bucket, key.rpartition("/")[0], after=stem)) as pages:
             async for page in pages:
                 listed |= {one["path"]: one["size"] for one in page if one["path"].startswith(stem)}
                 if page and page[-1]["path"] not in listed:
@@ -304,11 +314,8 @@ class Origin:
         return {claim.cluster if claim else "", *layout.savers_in(listed).get(key, ())}
 
     async def _put(self, key: str, content: bytes = b"") -> None:
-        try:
+        with self._writing():
             await self.bucket.put(key, content)
-        except Gone:
-            message = f"{self.bucket.access.url} answers 404 to a write"
-            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
 
     async def mend_claim(self, saved: Claim, cluster: str = "", is_site: bool = False) -> None:
         """Writes a saved version's record and hold again if they are lost. Restores and purges go by them.
@@ -341,7 +348,9 @@ class Origin:
         note = layout.saver_key(name, cluster)
         is_due = is_site or (owner or saved).cluster not in ("", cluster)
         if cluster and is_due and not await exists(self.bucket, note):
-            await self._put(note)
+            await self.leave_note(name, cluster)
+        if owner is None and saved.site and not cluster:
+            await self._put(layout.saved_key(name, saved.cluster))
         if owner is None and await self._create(key, saved.encoded()) and self.id == ORIGIN:
             log.warning("wrote the origin's record of %s again, since it was lost or damaged", name)
         if not await self._read_spare(key):
@@ -382,21 +391,32 @@ class Origin:
         saved = await self.saved_beyond(known, note_damage)
         return [(each.claim.manifest, each.claim.gpus) for each in saved if each.purged == purged]
 
-    async def unheld_beyond(self, known: Collection[str]) -> list[Manifest]:
-        """The files of other versions than `known` that are not purged, and whose holds are lost."""
-        saved = await self.saved_beyond(known, note_damage=False, only_unheld=True)
+    async def _unheld_beyond(self, known: Collection[str], hashes: Collection[str]) -> list[Manifest]:
+        """Other versions than `known` that may have these files, are not purged, and whose holds are lost."""
+        users = await uses.users_of(self.bucket, hashes)
+        saved = await self.saved_beyond(known, note_damage=False, only_unheld=True, among=users)
         return [all_stored(each.claim.manifest, each.claim.delta) for each in saved if not each.purged]
 
     async def saved_beyond(
-        self, known: Collection[str], note_damage: bool = True, only_unheld: bool = False
+        self,
+        known: Collection[str],
+        note_damage: bool = True,
+        only_unheld: bool = False,
+        among: Collection[str] | None = None,
     ) -> list[Saved]:
-        """Every other version than `known`, whichever cluster has saved it."""
-        listed = await whole_sizes(self.bucket, layout.VERSIONS)
-        listed |= await whole_sizes(self.bucket, layout.SPARES)
-        keys = layout.claims_in(listed) - set(map(layout.version_key, known))
-        if not keys:
+        """Every other version than `known`, whichever cluster has saved it. `among` has hashed names."""
+        passed_over = set(map(layout.version_key, known))
+        wanted = {f"{layout.VERSIONS}/{each}.json" for each in among or ()} - passed_over
+        if few := among is not None and len(wanted) <= uses.MOST_LOOKS:
+            found = await in_parallel(self._beside, [*wanted, *map(layout.spare_key, wanted)])
+        else:
+            found = [await whole_sizes(self.bucket, folder) for folder in (layout.VERSIONS, layout.SPARES)]
+        listed = {key: size for sizes in found for key, size in sizes.items()}
+        keys = layout.claims_in(listed) - passed_over
+        if not (keys := keys if among is None else keys & wanted):
             return []
-        held = {key.rpartition("/")[0] for key in await whole_sizes(self.bucket, layout.HOLDS, strict=True)}
+        holds = await holds_of(self.bucket, [*map(layout.name_hash_in, keys)] if few else None)
+        held = {key.rpartition("/")[0] for key in holds}
         if only_unheld:
             settled = set(map(layout.name_hash_in, held.union(k for k in listed if k.endswith(".purged"))))
             keys = {key for key in keys if layout.name_hash_in(key) not in settled}
@@ -439,20 +459,38 @@ class Origin:
             return Claim.read(key, await self.bucket.get(layout.spare_key(key)))
         return None
 
-    async def purge(
-        self, manifest: Manifest, others: Iterable[Manifest], now: float | None = None, *more: Manifest
-    ) -> int:
+    async def purge(self, manifest: Manifest, others: Iterable[Manifest], *more: Manifest) -> int:
         """Deletes the files of a purged version that nothing else needs, and returns the bytes freed.
 
         `others` are the versions that the catalog has and has not purged. It is safe to repeat.
-        `now` is the controllers' time, and by default this host's. `more` versions share its listings.
+        `more` versions share its listings.
         """
-        purge = Purge(self.bucket, self.copies, time.time() if now is None else now, self._holds)
-        try:
-            return await purge.run([manifest, *more], list(others))
-        except Gone:
-            message = f"{self.bucket.access.url} answers 404 to a write"
-            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+        purged, purge = [manifest, *more], Purge(self.bucket, self.copies, time.time(), self._holds)
+        free = {file.sha256 for each in purged for file in each.files}
+        names, known = [each.version for each in purged], set[str]()
+        for count, other in enumerate(others, 1):
+            free.difference_update(file.sha256 for file in other.files)
+            known.add(other.version)
+            if count % VERSIONS_AT_A_TIME == 0:
+                await asyncio.sleep(0)
+        for other in await self._unheld_beyond(known.union(names), free) if free else ():
+            free.difference_update(file.sha256 for file in other.files)
+        with self._writing():
+            return await purge.run(names, free, known)
+
+    async def sweep(self, others: Iterable[Manifest], now: float, needed_among: NeededAmong) -> int:
+        """Deletes the week-old files that nothing holds or needs, and returns the bytes freed."""
+        await self.complete_index()
+        with self._writing():
+            return await Purge(self.bucket, self.copies, now, self._holds).sweep(others, needed_among)
+
+    async def complete_index(self) -> None:
+        """Gives every version that is not purged a hold, and every hold its entries under uses/."""
+        await leave_witness(self.bucket)
+        unheld = await self.saved_beyond((), note_damage=False, only_unheld=True)
+        await in_parallel(self.hold_again, [each.claim for each in unheld if not each.purged])
+        with self._writing():
+            await uses.enter_all(self.bucket)
 
     async def clear(self, manifest: Manifest, needed: Collection[str]) -> None:
         """A purge that deletes only the version's own files, and of those none that is held or `needed`."""

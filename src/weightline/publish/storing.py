@@ -215,7 +215,7 @@ class Storing:
             hashes = _as_stated(file, await hasher.result())
             twin = await self._look_up(hashes.sha256)
         except BaseException:
-            # Whatever this leaves, a later purge clears.
+            # Whatever this leaves, the sweep clears.
             with suppress(WeightlineError, TimeoutError):
                 await within(self._uploads.delete(key), _CLEAN_UP_S)
             raise
@@ -225,7 +225,7 @@ class Storing:
         return twin, hashes
 
     async def _drop_duplicate(self, key: str) -> None:
-        """An own origin that has restarted no longer knows whose it is, so a later purge clears it."""
+        """An own origin that has restarted no longer knows whose it is, so the sweep clears it."""
         with suppress(Denied):
             await self._uploads.delete(key)
 

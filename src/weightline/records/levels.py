@@ -19,6 +19,8 @@ SOLE_GUESTS_LEVEL = 5
 """That of 0.9.0, from which a guest of one controller cannot grow."""
 SHARED_CACHES_LEVEL = 5
 """That of 0.9.0, which brought `share-cache`."""
+INDEX_LEVEL = 5
+"""That of 0.9.0, from which the origin has each hold listed by file, and each version by cluster."""
 LEAST_LEVEL = 4
 """That of 0.8.0, the oldest release that may run beside this one. A lower format is raised to it."""
 

@@ -46,6 +46,7 @@ TELL_S = 1.5
 ASKED_FIRST = 2
 RETRY_S = 5.0
 MOST_AT_ONCE = 256
+FREE_FOR_S = 10.0
 
 
 class Search(Data):
@@ -104,6 +105,8 @@ class SharedNames:
         self.hear_all = hearsay.hear_all
         self.hear_surely = hearsay.hear_surely
         self._importing: dict[str, asyncio.Task[WeightlineError | None]] = {}
+        self._shown_free: dict[str, int] = {}
+        """By name, the catalog's generation at a publisher's look."""
         self._unnoted: asyncio.Queue[Claim] = asyncio.Queue()
         self._ancestry = Ancestry(lambda: self._catalog.state, self._make_known)
         sites.serve(FIND, self._answer)
@@ -131,6 +134,17 @@ class SharedNames:
         if contents := await self.registrar.contents_of(name):
             await self._record(Taken(name, contents))
         return contents == ()
+
+    def note_free(self, name: str) -> None:
+        """For a publisher's look, so that a save which follows at once need not look again."""
+        if self.are_shared:
+            self._shown_free[name] = self._catalog.generation
+            asyncio.get_running_loop().call_later(FREE_FOR_S, self._shown_free.pop, name, None)
+
+    async def make_known_to_save(self, name: str) -> None:
+        """A rival may come after any look. It is the claim and the vote that keep that one apart."""
+        if self._shown_free.pop(name, None) != self._catalog.generation or name in self._catalog.state.taken:
+            await self.make_known([name])
 
     async def announce_again(self, saved: Version) -> None:
         """For a repeated save, whose first try may have ended just after the claim."""

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.origin.purges import vouch_for_index
 from tests.support.origin.stand_in import configure_origin, noise, save, write_folder
 from weightline.origin import layout, neighbours
 from weightline.origin.disk import ObjectFiles
@@ -17,22 +18,38 @@ async def crowded_fixture(tmp_path):
     origin = configure_origin(tmp_path)
     (objects := tmp_path / "disk/objects").mkdir(parents=True)
     for number in range(VERSIONS):
-        (objects / layout.version_key(f"other:{number}").replace("/", ",")).touch()
+        name = f"other:{number}"
+        for key in layout.version_key(name), f"{layout.holds_folder(name)}/1", layout.data_key(f"{number}"):
+            (objects / key.replace("/", ",")).touch()
     async with serve(origin.config, StandIn) as origin.url:
         await leave_witness(origin.writer().bucket)
         yield origin
 
 
-async def test_everyday_looks_list_few_keys(crowded, tmp_path, monkeypatch):
+def count_listed(monkeypatch) -> list:
     def counting(*arguments):
         listed.extend(page := list_keys(*arguments))
         return page
 
-    writer, listed, list_keys = crowded.writer(), [], ObjectFiles.list
+    listed, list_keys = [], ObjectFiles.list
+    monkeypatch.setattr(ObjectFiles, "list", counting)
+    return listed
+
+
+async def test_a_purge_lists_few_keys(crowded, tmp_path, monkeypatch):
+    await vouch_for_index(writer := crowded.writer())
+    old = await save(writer, "m:1", write_folder(tmp_path / "1", {"own": noise(10), "shared": noise(20)}))
+    await save(writer, "m:2", write_folder(tmp_path / "2", {"shared": noise(20)}))
+    listed = count_listed(monkeypatch)
+    assert await writer.purge(old, []) == 10 and len(listed) < 500
+
+
+async def test_everyday_looks_list_few_keys(crowded, tmp_path, monkeypatch):
+    writer = crowded.writer()
     manifest = await save(writer, "m:1", write_folder(tmp_path / "m", {"w": noise(10)}))
     await writer.bucket.delete(key := layout.version_key("m:1"))
     await writer.bucket.put(key, b"rotten")
-    monkeypatch.setattr(ObjectFiles, "list", counting)
+    listed = count_listed(monkeypatch)
     assert await writer.sure_claim_of("new:1") == (None, False)
     assert not await neighbours.read(writer.bucket, "cluster")
     await writer.mend_claim(layout.Claim(manifest, 1))

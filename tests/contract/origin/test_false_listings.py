@@ -7,6 +7,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from tests.support.origin.purges import purge_and_sweep, sweep
 from tests.support.origin.stand_in import listing, noise, read_all, save, write_folder
 from weightline.controller.recovery import Recovery
 from weightline.origin import layout
@@ -57,17 +58,31 @@ async def three_versions(writer, tmp_path):
 
 
 @pytest.mark.parametrize("count", [1, 4, float("inf")])
-@pytest.mark.parametrize("nth", range(14))
+@pytest.mark.parametrize("nth", range(15))
+@pytest.mark.usefixtures("either_way")
 async def test_a_purge_spares_other_versions_whichever_listings_fail(origin, gateway, tmp_path, nth, count):
     (old, live, unknown), contents = await three_versions(origin.writer(), tmp_path)
     gateway.append(listings_from(nth, count))
-    (outcome,) = await asyncio.gather(origin.writer().purge(old, [live], WEEK_ON), return_exceptions=True)
+    (outcome,) = await asyncio.gather(origin.writer().purge(old, [live]), return_exceptions=True)
+    gateway.clear()
+    assert outcome == 0 or outcome.reason.code is Code.ORIGIN_UNAVAILABLE
+    assert [await read_all(origin.reader(), one.files) for one in (live, unknown)] == contents[1:]
+
+
+@pytest.mark.parametrize("count", [1, 4, float("inf")])
+@pytest.mark.parametrize("nth", range(26))
+async def test_a_sweep_spares_other_versions_whichever_listings_fail(origin, gateway, tmp_path, nth, count):
+    (old, live, unknown), contents = await three_versions(origin.writer(), tmp_path)
+    await origin.writer().purge(old, [live])
+    gateway.append(listings_from(nth, count))
+    (outcome,) = await asyncio.gather(sweep(origin.writer(), [live], WEEK_ON), return_exceptions=True)
     gateway.clear()
     assert outcome == 0 or outcome.reason.code is Code.ORIGIN_UNAVAILABLE
     assert [await read_all(origin.reader(), one.files) for one in (live, unknown)] == contents[1:]
 
 
 @pytest.mark.parametrize("status", [200, 404])
+@pytest.mark.usefixtures("either_way")
 async def test_a_hold_that_cannot_be_read_stops_a_purge(origin, gateway, tmp_path, status):
     (old, live, _), _ = await three_versions(origin.writer(), tmp_path)
     gateway.append(lambda request: request.command == "GET" and "/holds/" in request.path and status)
@@ -79,7 +94,7 @@ async def test_a_hold_that_cannot_be_read_stops_a_purge(origin, gateway, tmp_pat
 async def test_a_purge_spares_the_bytes_of_a_saved_file_whose_record_is_lost(origin, tmp_path):
     (old, live, _), _ = await three_versions(writer := origin.writer(), tmp_path)
     await writer.bucket.delete(*await writer.bucket.sizes(f"{layout.FILES}/{live.files[0].sha256}"))
-    await writer.purge(old, [live], WEEK_ON)
+    await purge_and_sweep(writer, old, [live], WEEK_ON)
     assert origin.holding(noise(100_001))
 
 

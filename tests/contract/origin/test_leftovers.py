@@ -9,6 +9,7 @@ import pytest
 
 from tests.support.origin.fake_bucket import refusal
 from tests.support.origin.pauses import Pauses
+from tests.support.origin.purges import leftovers, sweep
 from tests.support.origin.stand_in import listing, noise, read_all, save, write_folder
 from tests.support.publish.publishing import as_origin, bucket, s3
 from weightline.common.config import OriginAccess
@@ -47,16 +48,17 @@ async def test_an_interrupted_publish_holds_its_files_for_a_week(origin, tmp_pat
     manifest = await save(writer := origin.writer(), "chat:1", write_folder(tmp_path / "m", FILES))
     await writer.complete_manifest("caht:1", listing(manifest.files))
     assert await writer.purge(manifest, []) == 0
-    assert await writer.purge(manifest, [], WEEK_ON) == 100_000
-    assert origin.objects() == origin.objects("versions")
+    assert await sweep(writer, [], WEEK_ON) == 100_000
+    assert not leftovers(origin)
 
 
-@pytest.mark.parametrize("requests", range(22))
+@pytest.mark.parametrize("requests", range(32))
 async def test_a_publish_whose_hold_seems_old_keeps_its_files_or_fails(origin, tmp_path, requests):
     old = await save(writer := origin.writer(), "m:1", write_folder(tmp_path / "m", FILES))
     new = await writer.complete_manifest("m:2", listing(old.files), (), hold := layout.new_id())
+    await writer.purge(old, [])
     pauses = Pauses((purger := origin.writer()).bucket, requests)
-    purge = await pauses.run_until_paused(purger.purge(old, [], WEEK_ON))
+    purge = await pauses.run_until_paused(sweep(purger, [], WEEK_ON))
     await writer.claim(Claim(new, 1))
     (failure,) = await asyncio.gather(writer.confirm_hold("m:2", hold), return_exceptions=True)
     pauses.resume.set()

@@ -11,6 +11,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from tests.support.origin.pauses import Pauses
+from tests.support.origin.purges import leftovers, purge_and_sweep, sweep
 from tests.support.origin.stand_in import listing, noise, read_all, save, write_folder
 from weightline.controller.purging import delete_files
 from weightline.etcd.lasting import Lasting
@@ -21,6 +22,7 @@ from weightline.records.reasons import Code, WeightlineError
 SHARED = {"large": noise(1_100_000), "tiny": b"tiny"}
 
 
+@pytest.mark.usefixtures("either_way")
 async def test_only_unshared_bytes_go(origin, tmp_path):
     writer = origin.writer()
     old = await save(writer, "m:1", write_folder(tmp_path / "1", SHARED | {"own": noise(2_000_000)}))
@@ -29,7 +31,7 @@ async def test_only_unshared_bytes_go(origin, tmp_path):
     assert await writer.purge(old, [new]) == 0
     assert await read_all(origin.reader(), new.files) == SHARED
     assert await writer.purge(new, []) == new.bytes
-    assert origin.objects() == origin.objects("versions")
+    assert not leftovers(origin)
 
 
 async def test_a_version_whose_claim_is_lost_is_still_known_by_its_spare(origin, tmp_path):
@@ -40,6 +42,7 @@ async def test_a_version_whose_claim_is_lost_is_still_known_by_its_spare(origin,
     assert await writer.record_of("m:1") == (claim, False)
 
 
+@pytest.mark.usefixtures("either_way")
 async def test_a_version_that_the_catalog_forgot_is_spared_and_found_again(origin, tmp_path):
     writer, source = origin.writer(), write_folder(tmp_path / "m", SHARED)
     old, forgotten, known = [await save(writer, f"m:{n}", source) for n in range(3)]
@@ -58,14 +61,15 @@ async def publish(writer, source):
 
 
 @pytest.mark.parametrize("seed", range(60))
+@pytest.mark.usefixtures("either_way")
 async def test_a_publish_that_succeeds_keeps_its_bytes_wherever_either_pauses(origin, tmp_path, seed):
     rng = random.Random(seed)
     source = write_folder(tmp_path / "m", SHARED)
     old = await save(origin.writer(), "m:1", source)
     purger, publisher = origin.writer(), origin.writer()
     parties = [
-        (Pauses(purger.bucket, seed % 15), purger.purge(old, [])),
-        (Pauses(publisher.bucket, rng.randrange(12)), publish(publisher, source)),
+        (Pauses(purger.bucket, seed % 33), purger.purge(old, [])),
+        (Pauses(publisher.bucket, rng.randrange(16)), publish(publisher, source)),
     ]
     rng.shuffle(parties)
     paused = [(pauses, await pauses.run_until_paused(work)) for pauses, work in parties]
@@ -78,11 +82,12 @@ async def test_a_publish_that_succeeds_keeps_its_bytes_wherever_either_pauses(or
     assert await read_all(origin.reader(), new.files) == SHARED
 
 
+@pytest.mark.usefixtures("either_way")
 async def test_another_clusters_files_are_not_even_marked(origin, tmp_path):
     writer = origin.writer()
     old = await save(writer, "m:1", write_folder(tmp_path / "1", {"tiny": b"tiny"}))
     theirs = await save(writer, "theirs:1", write_folder(tmp_path / "2", SHARED))
-    assert await writer.purge(old, [], time.time() + 8 * 86_400) == 0
+    assert await purge_and_sweep(writer, old, [], time.time() + 8 * 86_400) == 0
     found = await writer.copies.find([file.sha256 for file in theirs.files])
     assert [copy.marked for copies in found.values() for copy in copies] == [False, False]
 
@@ -164,7 +169,8 @@ async def test_a_missing_note_counts_only_once_the_neighbour_has_written_all_of_
     assert not (await purge_in_cluster("first", writer, manifest, second=noted)).spared_for
 
 
-@pytest.mark.parametrize("requests", range(1, 15, 2))
+@pytest.mark.parametrize("requests", range(1, 33, 2))
+@pytest.mark.usefixtures("either_way")
 async def test_a_purge_that_crashed_is_finished_by_the_next(origin, tmp_path, requests):
     manifest = await save(origin.writer(), "m:1", write_folder(tmp_path / "m", SHARED))
     purger = origin.writer()
@@ -183,13 +189,13 @@ async def test_an_unfinished_publish_is_cleared_only_once_it_is_old(origin, tmp_
     old = await save(writer, "m:1", write_folder(tmp_path / "1", {"w": b"old"}))
     forgotten = await save(writer, "m:2", write_folder(tmp_path / "2", SHARED))
     await upload(write_folder(tmp_path / "3", {"w": noise(2_000_000)}), writer)
-    assert await writer.purge(old, []) == 3
+    assert await purge_and_sweep(writer, old, [], time.time()) == 3
     monkeypatch.setattr("weightline.origin.purge.ABANDONED_S", -1)
-    assert await writer.purge(old, []) == 2_000_000
+    assert await sweep(writer, [], time.time()) == 2_000_000
     assert await read_all(origin.reader(), forgotten.files) == SHARED
 
 
-@pytest.mark.parametrize("requests", [None, *range(4, 16)])
+@pytest.mark.parametrize("requests", [None, *range(4, 28)])
 async def test_bytes_with_no_record_are_cleared_unless_the_record_comes_first(
     origin, tmp_path, monkeypatch, requests
 ):
@@ -203,11 +209,12 @@ async def test_bytes_with_no_record_are_cleared_unless_the_record_comes_first(
     record = await writer.bucket.get(copy.key)
     await writer.bucket.delete(copy.key)
     if requests is None:
-        assert await purger.purge(old, []) == 100_003
-        assert origin.objects() == origin.objects("versions")
+        assert await purge_and_sweep(purger, old, [], time.time()) == 100_003
+        assert not leftovers(origin)
         return
+    await purger.purge(old, [])
     pauses = Pauses(purger.bucket, requests)
-    purge = await pauses.run_until_paused(purger.purge(old, []))
+    purge = await pauses.run_until_paused(sweep(purger, [], time.time()))
     await writer.bucket.put(copy.key, record)
     saved = None
     with suppress(WeightlineError):
@@ -223,4 +230,4 @@ async def test_a_mended_record_holds_its_files_against_a_neighbours_purge(origin
     for hold in await writer.bucket.sizes(holds_folder("m:1")):
         await writer.bucket.delete(hold)
     await writer.mend_claim(Claim(repaired, 1))
-    assert await writer.purge(trial, []) == 0
+    assert await writer.bucket.sizes(holds_folder("m:1")) and await writer.purge(trial, []) == 0

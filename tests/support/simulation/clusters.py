@@ -22,6 +22,7 @@ from weightline.common.config import ControllerConfig, OriginAccess
 from weightline.controller.api import catalog as api
 from weightline.controller.core import Core
 from weightline.controller.neighbours import keep_telling_neighbours
+from weightline.controller.sweeping import keep_sweeping
 from weightline.etcd import codec, lasting
 from weightline.etcd.client import UnavailableError
 from weightline.etcd.gossip import Membership, Override, ReplicaNews, ReplicaPhase
@@ -199,7 +200,8 @@ class RecoveringController(Controller):
         self.core.origin.bucket._connect = lambda *_: self._cluster.store
         self.core.origin.bucket.hedged = lambda request, *_: request()
         self.process.spawn(self.core.recovery.run()).add_done_callback(asyncio.Task.result)
-        self.process.spawn(keep_telling_neighbours(self.core)).add_done_callback(asyncio.Task.result)
+        for work in (keep_telling_neighbours, keep_sweeping):
+            self.process.spawn(work(self.core)).add_done_callback(asyncio.Task.result)
         self._cluster.booted(self)
 
     def _config(self) -> ControllerConfig:

@@ -18,6 +18,7 @@ from tests.support.simulation.mirrors import URL, WithMirror
 from tests.support.simulation.names import CALLERS, GUEST, REGIONS, ROUND_S
 from tests.support.simulation.world import play
 from weightline.common.config import OriginAccess
+from weightline.controller import sweeping
 from weightline.controller.api import mirrors as calls
 from weightline.controller.api import versions
 from weightline.controller.api.versions import ForceQuery
@@ -101,10 +102,13 @@ class Promoting(WithMirror):
             lambda: any(p._seat in p._behind() for p in promotions) and "a promoter stays behind"
         )
         await promoter.insist(lambda _: self.save(promoter, "swept:1", b"swept"))
+        self.before |= set(filter(layout.copy_at, self.mirror.objects))
         self.stories["swept:1"].may_be.update(["retired", "purged", "forced"])
         for call in (versions.retire_version, versions.purge_version):
             with suppress(WeightlineError):
                 await promoter.call(lambda api, call=call: call(api, "swept:1", ForceQuery(True), None))
+        with suppress(WeightlineError):
+            await promoter.call(lambda api: sweeping.sweep(api.core))
         is_kept = self.before | {unheld.key} <= self.mirror.objects.keys()
         assert is_kept, "a file is deleted before every site has written its records"
         hear, cores = {}, [each.core for each in apart.controllers]

@@ -140,6 +140,7 @@ async def get_version(api: Api, version: str, query: LatestQuery, request: web.R
         api.core.recovery.refuse_in_drill("save a version")
         api.core.names.refuse_in_guest("save a version")
     if not await finish_save(api, version) and TERMS_HEADER in request.headers:
+        api.core.names.note_free(version)
         check_stated_terms(api, request.headers[TERMS_HEADER])
     saved = await api.whole_version(version)
     if views.PUBLISHING_HEADER in request.headers:
@@ -160,7 +161,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
     await api.catch_up()
     api.core.recovery.refuse_in_drill("save a version")
     api.core.names.refuse_in_guest("save a version")
-    await api.core.names.make_known([version])
+    await api.core.names.make_known_to_save(version)
     terms = await terms_of(api, body)
     saved = await api.whole_version(version) if version in api.state.versions else None
     if not saved:

@@ -9,6 +9,7 @@ import asyncio
 import logging
 import random
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from itertools import islice
 
 from weightline.catalog.catalog import Catalog
 from weightline.controller.sessions.file_users import FileUsers
@@ -17,6 +18,7 @@ from weightline.origin.examiner import Examiner, Unfinished
 from weightline.origin.listing import whole_pages
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
+from weightline.origin.uses import MOST_LOOKS
 from weightline.policy.sites.places import is_guest
 from weightline.policy.state import Transition
 from weightline.records.commands import Command, Outcome, RecordDamage
@@ -346,8 +348,14 @@ class Audit:
         if self._marks_due and not (self._catalog.recovering or is_guest(self._catalog.state.sites)):
             try:
                 marked: set[str] = set()
-                async for page in whole_pages(self._origin.bucket, layout.FILES):
-                    marked.update(filter(None, (layout.marked_file(o["path"]) for o in page)))
+
+                async def look(folder: str) -> None:
+                    async for page in whole_pages(self._origin.bucket, folder):
+                        marked.update(filter(None, (layout.marked_file(o["path"]) for o in page)))
+
+                files = (file for name in self._catalog.state.versions for file in self._files(name))
+                own = [f"{layout.FILES}/{file.sha256}" for file in islice(files, MOST_LOOKS)]
+                await in_parallel(look, sorted({*own}) if len(own) < MOST_LOOKS else [layout.FILES])
                 await self._flag_marked(marked)
                 self._changed_files |= marked
                 self._marks_due = False

@@ -9,7 +9,7 @@ from typing import TypeVar
 T = TypeVar("T")
 
 LEAST_AT_ONCE, MOST_AT_ONCE = 4, 192
-QUEUED = 1.5
+QUEUED = 2.0
 """A call that takes so many times as long as the quickest has waited in a queue."""
 
 
@@ -28,7 +28,7 @@ def do_widening(call: Callable[[T], object], items: Iterable[T]) -> None:
                 done, running = wait(running, return_when=FIRST_COMPLETED)
                 for took_s in map(Future.result, done):
                     quickest_s = min(quickest_s, took_s)
-                    width += 1 if took_s < QUEUED * quickest_s else -1
+                    width += 3 if took_s < QUEUED * quickest_s else -1
                     width = min(max(width, LEAST_AT_ONCE), MOST_AT_ONCE)
             running.add(pool.submit(timed, item))
         for each in running:

@@ -1,0 +1,93 @@
+"""Keeps purges and restores from listing the origin: it completes their indexes, and sweeps once a day."""
+
+import asyncio
+import logging
+from typing import TYPE_CHECKING
+
+from weightline.origin import layout
+from weightline.origin.listing import exists, whole_sizes
+from weightline.origin.store import Origin
+from weightline.origin.tasks import in_parallel
+from weightline.origin.uses import COMPLETE
+from weightline.publish.abandoned import abort_old_uploads
+from weightline.records.deltas import all_stored
+from weightline.records.levels import INDEX_LEVEL
+from weightline.records.manifests import FileEntry
+
+if TYPE_CHECKING:
+    from weightline.controller.core import Core
+
+TICK_S = 0.5
+LOOK_EVERY_S = 30.0
+DAY_S = 86_400.0
+
+log = logging.getLogger(__name__)
+
+
+async def keep_sweeping(core: "Core") -> None:
+    catalog, swept_on = core.catalog, core.now() // DAY_S
+    looked: object = None
+    while True:
+        await asyncio.sleep(TICK_S)
+        is_barred = catalog.recovering or core.recovery.is_drill or core.names.is_guest
+        stores = [each for each in core.origin.every if not core.upkeep.is_away(each)]
+        occasion = (
+            catalog.generation,
+            core.names.are_shared,
+            [each.id for each in stores],
+            core.monotonic() // LOOK_EVERY_S,
+        )
+        if not core.sites.home.leads or is_barred:
+            swept_on = core.now() // DAY_S
+        elif occasion != looked and catalog.format >= INDEX_LEVEL:
+            looked = occasion
+            try:
+                await _seal_notes(core)
+                for store in stores:
+                    await _vouch_for_index(core, store)
+                if core.now() // DAY_S != swept_on:
+                    swept_on = core.now() // DAY_S
+                    await sweep(core)
+            except Exception as error:  # Nothing that the origin answers may stop the controller.
+                log.info("cannot index or sweep the stores just now: %s", error)
+
+
+async def _seal_notes(core: "Core") -> None:
+    """Notes what this site saved under an earlier release, or before it was one."""
+    bucket, cluster = core.origin.bucket, core.catalog.cluster
+    if (seal := core.recovery.seal(core.recovery.facts)) and not await exists(bucket, seal):
+        keys = {layout.saved_key(name, cluster) for name in core.catalog.state.versions}
+        missing = keys.difference(await bucket.sizes(seal.rpartition("/")[0]))
+        await in_parallel(lambda key: bucket.put(key, b""), sorted(missing), 8)
+        await bucket.put(seal, b"")
+
+
+async def _vouch_for_index(core: "Core", store: Origin) -> None:
+    """No controller of this cluster can write a hold without entries any more. A new cluster never has."""
+    if not await exists(store.bucket, f"{COMPLETE}/{core.catalog.cluster}"):
+        if core.catalog.state.versions or not await whole_sizes(store.bucket, COMPLETE):
+            await store.complete_index()
+        for cluster in (*sorted(core.recovery.facts.claimants), core.catalog.cluster):
+            await store.bucket.put(f"{COMPLETE}/{cluster}", b"")
+
+
+async def sweep(core: "Core") -> None:
+    """Deletes what unfinished publishes have left. While a file is known to be lost, any may be its last."""
+
+    async def needed_among(files: tuple[FileEntry, ...]) -> set[str]:
+        hashes = frozenset(file.sha256 for file in files)
+        uses = await core.shared_files.uses_of(hashes, files) if core.names.are_shared else []
+        return {file.sha256 for each in uses for file in each.needed}
+
+    await core.barrier()
+    if core.mirrors.site_in_charge(()) or core.audit.broken() or core.audit.found_elsewhere():
+        return
+    await core.origin.find_promotion(core.mirrors.in_use)
+    versions = [each for each in core.catalog.state.versions.values() if not each.purged]
+    saved = (all_stored(each.manifest, each.delta) for each in versions)
+    with core.promotion.one_origin(deleting=True):
+        freed = await core.origin.sweep(saved, core.now(), needed_among)
+    log.info("swept the origin", extra={"freed_bytes": freed})
+    await abort_old_uploads(core.origin.bucket.access, core.now())
+    for mirror in core.origin.mirrors:
+        await mirror.complete_index()

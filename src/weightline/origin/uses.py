@@ -1,0 +1,77 @@
+"""An index of the holds by file, so that a purge reads only the holds that concern it.
+
+Each entry is an empty object, and is in place before the hold's writer looks for copies. Release 0.8.0 writes
+none, so the index counts only once every cluster on the origin has said that its holds are in it.
+"""
+
+import sys
+from collections import Counter
+from collections.abc import Collection
+from functools import partial
+
+from msgspec import DecodeError, json
+
+from weightline.origin import layout
+from weightline.origin.bucket import Bucket
+from weightline.origin.listing import read_listed, whole_pages, whole_sizes
+from weightline.origin.tasks import in_parallel, together
+from weightline.records.reasons import Code, WeightlineError
+
+COMPLETE = f"{layout.USES}/complete"
+MOST_ENTRIES = 512
+"""A hold on more files has a single entry, which every purge follows."""
+MOST_LOOKS = 4_000
+"""Beyond so many files or versions, a listing of all is cheaper."""
+_ANY_FILE = "any"
+_BYTES_A_HASH = len(json.encode("0" * 64)) + 1
+
+
+async def put_hold(bucket: Bucket, hold: str, hashes: Collection[str]) -> None:
+    entering = in_parallel(lambda key: bucket.put(key, b""), entries(hold, hashes))
+    await together(bucket.put(hold, json.encode(sorted(hashes))), entering)
+
+
+async def drop_hold(bucket: Bucket, hold: str, hashes: Collection[str]) -> None:
+    await in_parallel(bucket.delete, entries(hold, hashes))
+    await bucket.delete(hold)
+
+
+async def read_hold(bucket: Bucket, hold: str, size: int) -> list[str] | None:
+    """None if it has been deleted since it was listed."""
+    try:
+        content = await read_listed(bucket, hold, size)
+        return None if content is None else json.decode(content, type=list[str])
+    except (DecodeError, UnicodeDecodeError):
+        message = f"{hold} is damaged at the origin, so the files that it protects are unknown"
+        raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+
+
+async def users_of(bucket: Bucket, hashes: Collection[str]) -> set[str] | None:
+    """The hashed names of all versions that may hold one of these files. None if any may."""
+    lists, complete = await in_parallel(partial(whole_sizes, bucket), (layout.CATALOGS, COMPLETE))
+    is_whole = complete and all(f"{COMPLETE}/{key.split('/')[2]}" in complete for key in lists)
+    if not is_whole or len(hashes) > MOST_LOOKS:
+        return None
+    found = await in_parallel(lambda file: whole_sizes(bucket, f"{layout.USES}/{file}"), (_ANY_FILE, *hashes))
+    users = {key.split("/")[3].partition(".")[0] for listed in found for key in listed}
+    return users if len(users) <= MOST_LOOKS else None
+
+
+async def enter_all(bucket: Bucket) -> None:
+    """Writes the entries that an earlier release has left out, or that the store has lost."""
+    holds, entered = await whole_sizes(bucket, layout.HOLDS), Counter[str]()
+    async for page in whole_pages(bucket, layout.USES):
+        for _, _, file, hold in (one["path"].split("/", 3) for one in page):
+            entered[f"{layout.HOLDS}/{hold.replace('.', '/', 1)}"] += sys.maxsize if file == _ANY_FILE else 1
+
+    async def enter(hold: str) -> None:
+        for key in entries(hold, await read_hold(bucket, hold, holds[hold]) or ()):
+            await bucket.put(key, b"")
+
+    await in_parallel(enter, (key for key, size in holds.items() if entered[key] < size // _BYTES_A_HASH), 8)
+
+
+def entries(hold: str, hashes: Collection[str]) -> list[str]:
+    name = hold.removeprefix(f"{layout.HOLDS}/").replace("/", ".")
+    files = hashes if len(hashes) <= MOST_ENTRIES else [_ANY_FILE]
+    return [f"{layout.USES}/{file}/{name}" for file in files]

@@ -1,0 +1,115 @@
+"""Stories of purges, sweeps and restores that go by the origin's indexes."""
+
+import asyncio
+from unittest.mock import patch
+
+from tests.support.simulation import fleet_stories
+from tests.support.simulation.fleet_stories import Story, _lose_everything
+from tests.support.simulation.names import SharedNames
+from tests.support.simulation.purge_stories import _cluster, _keys_in, _pair, _purge, _save
+from weightline.controller import sweeping
+from weightline.origin import layout, purge
+
+STORIES: dict[str, Story] = {}
+SETTLED_S = 2 * sweeping.LOOK_EVERY_S
+
+
+def story(told: Story) -> Story:
+    STORIES[told.__name__] = told
+    return told
+
+
+def tell(name: str) -> None:
+    fleet_stories.story(STORIES[name])
+    fleet_stories.tell(name)
+
+
+def _lose(world: SharedNames, *folders: str) -> None:
+    for key in [key for key in world.store.objects if key.startswith(folders)]:
+        del world.store.objects[key]
+
+
+def _watch_reads(world: SharedNames) -> set[str]:
+    def get(key: str, **options):
+        read.add(key)
+        return get_async(key, **options)
+
+    read, get_async, world.store.get_async = set[str](), world.store.get_async, get
+    return read
+
+
+def _records_of(name: str, keys: set[str]) -> set[str]:
+    hashed = layout.name_hash_in(layout.version_key(name))
+    return {key for key in keys if hashed in key and not key.startswith(layout.FILES)}
+
+
+@story
+async def a_purge_reads_nothing_of_unrelated_versions(world: SharedNames) -> None:
+    a, b = await _pair(world)
+    await _save(world, a, "unrelated:1")
+    await _save(world, b, "m:2")
+    read, files = _watch_reads(world), _keys_in(world, layout.FILES)
+    await _purge(b, "m:2")
+    assert len(files - _keys_in(world, layout.FILES)) == 1 and not _records_of("unrelated:1", read)
+
+
+@story
+async def a_neighbour_keeps_what_it_saved_before_there_was_an_index(world: SharedNames) -> None:
+    await _save(world, await _cluster(world, "a"), "m:1")
+    b, files = await _cluster(world, "b"), _keys_in(world, layout.FILES)
+    _lose(world, layout.USES)
+    for name, pause_s in (("before:1", 0.0), ("after:1", SETTLED_S)):
+        await asyncio.sleep(pause_s)
+        await _save(world, b, name, like="m:1")
+        await _purge(b, name)
+        assert _keys_in(world, layout.FILES) == files
+    assert _records_of("m:1", _keys_in(world, layout.USES))
+
+
+@story
+async def the_daily_sweep_takes_only_what_no_site_has(world: SharedNames) -> None:
+    _, b = await _pair(world)
+    await _save(world, b, "m:2")
+    files = _keys_in(world, layout.FILES)
+    world._upload("w", b"abandoned")
+    for key in _records_of("m:2", set(world.store.objects)):
+        del world.store.objects[key]
+    await asyncio.sleep(SETTLED_S)
+    assert _keys_in(world, layout.FILES) > files
+    with patch.object(purge, "ABANDONED_S", -1e12), patch.object(sweeping, "DAY_S", SETTLED_S):
+        await asyncio.sleep(SETTLED_S)
+    assert _keys_in(world, layout.FILES) == files
+
+
+@story
+async def a_sites_restore_reads_only_its_own_versions(world: SharedNames) -> None:
+    a, b = await _pair(world)
+    backup = await b.back_up()
+    await _save(world, a, "unrelated:1")
+    await _save(world, b, "m:2")
+    await b.insist(lambda core: core.names.make_known(["m:1"]))
+    await asyncio.sleep(1)
+    read = _watch_reads(world)
+    await _lose_everything(b, backup)
+    assert set(b.state.versions) == {"m:1", "m:2"} and not _records_of("unrelated:1", read)
+
+
+async def _restore_after_an_upgrade(world: SharedNames, pause_s: float) -> None:
+    _, b = await _pair(world)
+    backup = await b.back_up()
+    await _save(world, b, "m:2")
+    _lose(world, layout.SAVED)
+    await _save(world, b, "m:3")
+    await asyncio.sleep(pause_s)
+    await _lose_everything(b, backup)
+    assert set(b.state.versions) == {"m:2", "m:3"}
+
+
+@story
+async def a_site_that_has_yet_to_note_its_earlier_versions_finds_them(world: SharedNames) -> None:
+    await _restore_after_an_upgrade(world, 0.0)
+
+
+@story
+async def a_site_notes_its_earlier_versions_for_its_restore(world: SharedNames) -> None:
+    await _restore_after_an_upgrade(world, SETTLED_S)
