@@ -4,6 +4,8 @@ from weightline.records.base import Data
 
 FRESH_S = 5.0
 """A look or a read ends only once every file has been seen within this time, however long it took."""
+SLOW_HASH_S = 0.5
+"""Once the origin has hashed for so long while a start waits, other sites are asked as well."""
 
 
 class Turn(Data):

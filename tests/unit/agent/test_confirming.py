@@ -126,6 +126,33 @@ async def test_other_sites_are_asked_only_in_place_of_a_download_or_an_absent_or
     assert bool(answer.problem) == (store == "is away" and not is_vouched)
 
 
+@pytest.mark.parametrize("is_vouched", [False, True])
+@pytest.mark.parametrize("doing", ["looking", "hashing", "hashing for the reserve"])
+async def test_another_site_may_vouch_while_a_start_waits_for_a_slow_hash(
+    agent, monkeypatch, doing, is_vouched
+):
+    monkeypatch.setattr(confirming, "SLOW_HASH_S", 0.001)
+    asked = []
+
+    async def lost_among(_, on_reading, **__):
+        if doing != "looking":
+            on_reading()
+        for _ in range(50):
+            await asyncio.sleep(0.001)
+        return ("w",)
+
+    def controller(number: int):
+        asked.append(number)
+        turn = ProvingTurn(number, Turn(counts_s=0.0 if is_vouched else None))
+        return turn if asked[1:] else Needed(number, MODEL.files, may_rely=True)
+
+    agent.origin.origin = SimpleNamespace(bucket=SimpleNamespace(is_own=True))
+    agent.origin.lost_among, agent.controller = lost_among, controller
+    answer = await agent.first(is_answer, ahead="reserve" in doing)
+    assert len(asked) == 1 + (doing == "hashing") and not answer.problem
+    assert bool(answer.lost) != (doing == "hashing" and is_vouched)
+
+
 async def test_a_long_first_look_at_an_origin_that_answers_is_progress(agent):
     async def look_for_ever(*_, **__):
         while True:

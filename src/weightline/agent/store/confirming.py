@@ -8,11 +8,12 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
+from weightline.origin.stores import drop
 from weightline.policy.agent.actions import ConfirmElsewhere
 from weightline.policy.agent.events import Confirming, Event, LookedElsewhere
 from weightline.protocol.messages import GivingUp, Needed, Proving, ProvingTurn, Vouched
 from weightline.records.manifests import FileEntry
-from weightline.records.proofs import FRESH_S
+from weightline.records.proofs import FRESH_S, SLOW_HASH_S
 from weightline.records.reasons import WeightlineError
 from weightline.transfer.origin_reader import OriginReader
 
@@ -114,14 +115,14 @@ class Confirmations:
         return LookedElsewhere(order.version, problem=_PURGED) if answer.lost else answer
 
     async def _read(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
-        """Other sites are asked only if the origin cannot answer, or would have to be read whole."""
+        """Other sites are asked only if the origin cannot answer, or would have to be read whole, or is slow."""
         if not needed.files:
             return LookedElsewhere(order.version)
         if order.only_look or not needed.may_rely:
             return await self._ask_origin(order, needed)
         answer = None
         try:
-            answer = await self._ask_origin(order, needed, may_download=False)
+            answer = await self._ask_origin_first(order, needed)
             if not answer.problem:
                 return answer
         except _TakesADownload:
@@ -131,22 +132,38 @@ class Confirmations:
         word = await self._await_other_sites(Proving(0, order.version, by="reading"), needed)
         return (answer or await self._ask_origin(order, needed)) if word.problem else word
 
+    async def _ask_origin_first(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
+        """If a start waits while the origin hashes, another site may vouch sooner. That spares it work too."""
+        hashing = threading.Event()
+        asking = [origin := asyncio.create_task(self._ask_origin(order, needed, hashing))]
+        try:
+            while not (await asyncio.wait(asking, timeout=SLOW_HASH_S, return_when="FIRST_COMPLETED"))[0]:
+                if hashing.is_set() and not (order.ahead or asking[1:]):
+                    question = Proving(0, order.version, by="reading")
+                    asking.append(asyncio.create_task(self._await_other_sites(question, needed, False)))
+            return await origin if origin.done() or asking[1].result().problem else asking[1].result()
+        finally:
+            drop(*asking)
+
     async def _ask_origin(
-        self, order: ConfirmElsewhere, needed: Needed, may_download: bool = True
+        self, order: ConfirmElsewhere, needed: Needed, hashing: threading.Event | None = None
     ) -> LookedElsewhere:
+        """With `hashing` it downloads nothing, and sets that once the origin hashes."""
         version, files, before = order.version, needed.files, self._checked_bytes()
         if needed.proved_by == "trusted_site":
             return await self._await_other_sites(Proving(0, version, order.only_look), needed)
         hashes, began_at = {file.sha256 for file in files}, time.monotonic()
         read = bool(hashes & self._found_lost) or not order.only_look
-        if not (lost := await self._lost_among(order, files, before, read, may_download)):
+        if not (lost := await self._lost_among(order, files, before, read, hashing)):
             self._found_lost -= hashes
         self._found_lost.update(lost)
         return LookedElsewhere(
             version, lost, saved=needed.saved, age_s=min(time.monotonic() - began_at, FRESH_S)
         )
 
-    async def _await_other_sites(self, question: Proving, needed: Needed) -> LookedElsewhere:
+    async def _await_other_sites(
+        self, question: Proving, needed: Needed, shown: bool = True
+    ) -> LookedElsewhere:
         while True:
             asked_at = time.monotonic()
             answer = await self._ask(replace(question, id=next(self._ids)))
@@ -156,15 +173,21 @@ class Confirmations:
                 return LookedElsewhere(question.version, turn.lost, saved=needed.saved, age_s=age_s)
             if not turn.wait:
                 return LookedElsewhere(question.version, problem=answer.problem or _NO_CONTROLLER)
-            self._emit(Confirming(question.version, turn.progress, 0))
+            if shown:
+                self._emit(Confirming(question.version, turn.progress, 0))
 
     async def _lost_among(
-        self, order: ConfirmElsewhere, files: Sequence[FileEntry], before: int, read: bool, may_download: bool
+        self,
+        order: ConfirmElsewhere,
+        files: Sequence[FileEntry],
+        before: int,
+        read: bool,
+        hashing: threading.Event | None,
     ) -> tuple[str, ...]:
-        reading = threading.Event()
+        reading = hashing or threading.Event()
 
         def on_reading() -> None:
-            if not (may_download or self._origin.origin.bucket.is_own):
+            if hashing and not self._origin.origin.bucket.is_own:
                 raise _TakesADownload
             reading.set()
 

@@ -1,4 +1,4 @@
-"""Giving up a site's last copy on other sites' word, if the origin is away or must be read whole.
+"""Giving up a site's last copy on other sites' word, if the origin is away, is slow or must be read whole.
 
 One of them reads its copy first, however many there are, since all may have rotted since they were read.
 """

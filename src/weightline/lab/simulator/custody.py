@@ -22,6 +22,7 @@ from weightline.records.catalog import Change, Deletion
 from weightline.records.custody import CustodyOrders
 from weightline.records.machines import Machine
 from weightline.records.manifests import Manifest
+from weightline.records.proofs import SLOW_HASH_S
 from weightline.records.orders import Orders
 
 
@@ -134,7 +135,13 @@ class Proofs:
     def begin(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool) -> None:
         """`is_needed`: it has not been purged."""
         version, network = order.version, self._network
-        answer_at = network.evidence_at(version, manifest.bytes, order.only_look or not is_needed)
+        is_proof = is_needed and not order.only_look
+        took_s = network.reliance_s(version) if is_proof else None
+        # What the origin hashes before it is outrun is not counted.
+        is_outrun = (
+            took_s is not None and not order.ahead and network.hash_s(manifest.bytes) > SLOW_HASH_S + took_s
+        )
+        answer_at = network.evidence_at(version, manifest.bytes, is_outrun or not is_proof)
         done, size = partial(self._done, order, manifest, is_needed), manifest.bytes * (answer_at is None)
         if (
             size
@@ -143,11 +150,12 @@ class Proofs:
         ):
             size = max(1, round(before.size - before.done))
         flow = self._open[version] = Flow(self._machine, version, size, done, True, order.ahead)
-        asks_others = is_needed and not order.only_look and (flow.size or not network.reaches_origin)
-        if asks_others and (took_s := network.reliance_s(version)) is not None:
+        if took_s is not None and (is_outrun or flow.size or not network.reaches_origin):
             flow.turn, flow.began_at = -1, self._clock.now
             looked_at = network.evidence_at(version, 0, only_look=True) or 0.0
-            self._clock.at(looked_at + took_s, self._done, order, manifest, False, flow)
+            self._clock.at(
+                looked_at + SLOW_HASH_S * is_outrun + took_s, self._done, order, manifest, False, flow
+            )
         elif flow.size and network.reaches_origin:
             network.begin(flow)
         else:

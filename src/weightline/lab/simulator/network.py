@@ -197,6 +197,11 @@ class Network:
             now = now if only_look else origin.hashed_at[version]
         return now + LOOK_S + ROUND_TRIPS_TO_BEGIN * self._round_trip_s
 
+    def hash_s(self, size: int) -> float:
+        """How long the origin would take to hash so much, after what it has been asked for already."""
+        queued_s = max(self._origin.hashes_until - self._clock.now, 0)
+        return (queued_s + size / self._fleet.origin_bytes_per_s) * (self._fleet.origin_evidence == "hash")
+
     def reliance_s(self, version: str) -> float | None:
         return None if self.is_lost(version) else self._origin.reliance_s(self.site, version)
 
