@@ -47,11 +47,13 @@ class Need(Data):
 
 
 class Feed(Data):
-    """Where one site gets one stripe. The fields are those of a `Route`."""
+    """Where one site gets one stripe. The first three fields are those of a `Route`."""
 
     sources: tuple[Outlet, ...] = ()
     origin_after_s: float = 0.0
     last_resort: tuple[Outlet, ...] = ()
+    relayed: bool = False
+    """The site passes it on to others."""
 
 
 class Visit(Data, tag="visit"):

@@ -38,6 +38,11 @@ PLAN_WAIT_S = (3.0, 6.0)
 It is longer than a failover, and spread so that the origin sees no spike.
 """
 REASON_AFTER_S = 2.0
+SPENT_S = 1.0
+"""A head start is reported as spent so long after its first stripe has stopped, whatever the others do.
+
+Moving those that it feeds costs about as much.
+"""
 ACTIVE_S = 1.0
 OBSERVED_FOR_S = 0.03
 LAGGING_S = 0.5
@@ -327,8 +332,7 @@ class Fetch:
         return max(round(bytes_per_s), 1) if unwritten_bytes > bytes_per_s * LAGGING_S else 0
 
     def _stall_reason(self, sources: tuple[str, ...], now: float) -> Reason | None:
-        if self._allowance and self._allowance.is_spent:
-            # At once, since those that it feeds must be moved before they run dry.
+        if self._allowance and now > self._allowance.spent_at + SPENT_S:
             return _OUT_OF_ROOM
         if now <= self._copy.advanced_at + REASON_AFTER_S:
             return None

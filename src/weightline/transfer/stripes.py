@@ -2,6 +2,7 @@
 
 import math
 import threading
+import time
 from bisect import bisect_right
 from collections.abc import Mapping
 from itertools import accumulate, compress
@@ -56,7 +57,8 @@ class Allowance:
 
     def __init__(self, left_bytes: float = math.inf) -> None:
         self.left_bytes = left_bytes
-        self.is_spent = False
+        self.spent_at = math.inf
+        """When it first refused a piece."""
         self._granted: set[tuple[ArrivingFile, int]] = set()
         """Files, each with the offset of a huge page. A piece that is given back keeps its room."""
         self._lock = threading.Lock()
@@ -70,7 +72,7 @@ class Allowance:
         with self._lock:
             new = {(file, at) for at in touched} - self._granted
             if (size := sum(min(_HUGE_BYTES, file.entry.bytes - at) for _, at in new)) > self.left_bytes:
-                self.is_spent = True
+                self.spent_at = min(self.spent_at, time.monotonic())
                 return False
             self.left_bytes -= size
             self._granted |= new
@@ -78,7 +80,7 @@ class Allowance:
 
     def lift(self) -> None:
         with self._lock:
-            self.left_bytes, self.is_spent = math.inf, False
+            self.left_bytes = self.spent_at = math.inf
 
 
 class _Stripe:

@@ -1,6 +1,7 @@
 """Fetching when nothing goes wrong."""
 
 import asyncio
+import math
 import os
 import time
 import tracemalloc
@@ -19,6 +20,7 @@ from weightline.records.reasons import WeightlineError
 from weightline.records.versions import Version
 from weightline.transfer.origin_source import AHEAD_ANSWERS, LEAST_SPAN_S
 from weightline.transfer.requests import MIN_WINDOW_CHUNKS
+from weightline.transfer.stripes import Allowance
 
 ORIGIN = FetchPlan()
 
@@ -236,3 +238,16 @@ async def test_the_plan_gives_the_number_of_stripes_also_midway(rig: Rig, model:
     assert [stripe.lacking_bytes for stripe in fetch.work().detail.stripes] == [0] * stripes
     assert fetch.work().done_bytes == model.manifest.bytes
     assert machine.transfers.fetched_bytes < 1.05 * model.manifest.bytes
+
+
+async def test_a_head_start_that_is_spent_says_so_before_the_fetch_counts_as_stalled(
+    rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("weightline.transfer.fetch.REASON_AFTER_S", math.inf)
+    machine, allowance = await rig.machine(), Allowance(model.manifest.bytes // 2)
+    targets = {digest: machine.path(digest) for digest in model.content}
+    fetch = machine.transfers.fetch(model.manifest, targets, ORIGIN, True, allowance=allowance)
+    await until(lambda: (reason := fetch.work().reason) and "free space" in reason.message)
+    allowance.lift()
+    assert fetch.work().reason is None
+    await machine.finish(fetch, model)

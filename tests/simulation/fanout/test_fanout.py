@@ -421,6 +421,19 @@ def test_the_gateways_keep_a_whole_link_for_other_sites(count, racks, gateways, 
     for joining in (first, count - first):
         if world.add(joining):
             world.plan()
+    world.run(0.5 * first)
     world.check()
     spare = world.fanout.burst(world.version.name).spare_slots()
     assert sum(spare[name] for name in gateways) >= world.stripes
+
+
+@pytest.mark.parametrize(("is_spare", "share"), [(True, 0.1), (False, 0.5)])
+def test_a_late_machine_does_not_replace_an_entrance_that_also_feeds_other_sites(is_spare, share) -> None:
+    world = World(1, version_of(SIZE_BY_STRIPES[4]))
+    (first,) = world.add(1, done=0.5)
+    world.gateways, world.up[first], world.reads[first] = {"m0", "m1"}, share * LINK, LINK / 8
+    world.run(2)
+    late = world.add(1)
+    world.idle = set(late * is_spare)
+    world.run(10)
+    assert not any(world.parent(first, stripe) for stripe in range(4))

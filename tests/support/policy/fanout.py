@@ -85,7 +85,9 @@ class World:
             for n in self.lacking
         }
         from_afar = self.stripes if self.gateways else None
-        *_, changed = self.fanout.plan_in_steps(self.version, receivers, self.holders, self.now, from_afar)
+        *_, changed = self.fanout.plan_in_steps(
+            self.version, receivers, self.holders, self.now, from_afar, bool(from_afar)
+        )
         self.plans |= changed
         return changed
 

@@ -29,6 +29,7 @@ _REPORT_S = 0.5
 """How often a site tells the planner of its stripes. Rates are worked out again at least as often."""
 _GATHER_S = 0.1
 """From a start until its site has told the planner, beside the round trip."""
+_ROUND_TRIPS_TO_IMPORT = 2
 _NOTICE_LOSS_S = 2.0
 _LEAST_STEP_S = 0.01
 _WHOLE_SHARE = 0.999
@@ -192,7 +193,8 @@ class Wan(Origin):
             flow.size if flow.version not in self._saved else self._saved[flow.version].bytes
         )
         planner = self._fleet.sites[crc32(stream.encode()) % len(self._sites)].name
-        delay_s = _GATHER_S + self._round_trip_s(site, planner)
+        trips = _ROUND_TRIPS_TO_IMPORT * ((site, stream) not in self._arrived_at)
+        delay_s = _GATHER_S + self._round_trip_s(site, planner) + trips * self._round_trip_s(site, ORIGIN)
         entry = _Entry(site, flow.version, False, flow.size / count, self._clock.now + delay_s)
         entry.stripes = [_Stripe(entry, number, flow.done / count) for number in range(count)]
         return entry

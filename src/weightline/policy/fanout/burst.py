@@ -9,6 +9,7 @@ data are repaired in place, and are built again only if they overload a rack's u
 import math
 from collections import Counter
 from collections.abc import Callable, Collection, Generator, Iterable, Mapping
+from functools import partial
 from itertools import count
 
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from weightline.policy.fanout.members import Effort, Member, Receiver, Tier
 from weightline.policy.fanout.repair import Repair
 from weightline.policy.fanout.routes import routes_for
 from weightline.policy.fanout.straggler_tracker import StragglerTracker
-from weightline.policy.fanout.trees import build_trees
+from weightline.policy.fanout.trees import build_trees, has_ways_out
 from weightline.records.manifests import Manifest
 from weightline.records.plans import FetchPlan, Peer, Route, StripeState, site_of
 
@@ -35,6 +36,8 @@ PAUSED = 1_000
 ALWAYS_MENDED, MENDED_SHARE = 1_000, 1 / 8
 """With more feeds to mend than both, new trees come seconds sooner, and most machines move anyway."""
 USUAL_UPLINK_LINKS = 4.0
+MERGES_FOR_GATEWAYS = 4
+SHARED_PACE = 0.4
 TURN_S = 5.0
 """A receiver with no source has this long to reach its stand-ins. By the clock, a retry meets others."""
 
@@ -57,6 +60,8 @@ class Burst:
         self.lag_s = 0.0
         self.is_fed_from_afar = False
         """Its "origin" may then be other sites, which set the pace, and which take seconds to dial."""
+        self.feeds_afar = False
+        """Other sites are fed from it."""
         self.is_in_a_site = self._bears_slow_holders = False
         """In a site any holder beats the origin, since one that feeds other sites looks slow."""
         self.members: dict[str, Member] = {}
@@ -72,7 +77,7 @@ class Burst:
         self._routes: dict[Member, tuple[Route, ...]] = {}
         self._unsent: set[Member] = set()
         self._awaited = self._crowded = self._holders_grew = self._holder_came = False
-        self._orders = count()
+        self._orders, self._merges_left = count(), MERGES_FOR_GATEWAYS
         self._reviewed_at = self._regrouped_at = -math.inf
 
     def observe(
@@ -101,7 +106,9 @@ class Burst:
             member.urgent, member.is_way_out = receiver.urgent, receiver.is_way_out and self.is_fed_from_afar
             detail = receiver.work and receiver.work.detail
             if detail and level and len(detail.stripes) == self.stripes:
-                detail = replace(detail, stripes=tuple(map(_as_seen_inside, detail.stripes, level)))
+                detail = replace(
+                    detail, stripes=tuple(map(partial(self._as_seen_inside, member), detail.stripes, level))
+                )
             if detail and detail.stripes != member.stripes and len(detail.stripes) == self.stripes:
                 member.stripes, member.reported_at = detail.stripes, now
                 member.lacking = [float(stripe.lacking_bytes) for stripe in detail.stripes]
@@ -184,10 +191,27 @@ class Burst:
             }
         )
 
-    def _level_with_entrance(self) -> list[float]:
-        """By stripe, the most that a machine may lack and still keep up with what enters the site."""
-        slack = self._tier_bytes / self.stripes
-        return [min((m.lacking[s] for m in self._receivers), default=0) + slack for s in range(self.stripes)]
+    def _level_with_entrance(self) -> list[tuple[float, int]]:
+        """By stripe, the most that a machine may lack and still keep up with what enters, and its rate."""
+        if not (reports := [member.stripes for member in self._receivers if member.stripes]):
+            return []
+        firsts = (min(feeds, key=lambda feed: feed.lacking_bytes) for feeds in zip(*reports, strict=True))
+        return [(feed.lacking_bytes + self._tier_bytes / self.stripes, feed.bytes_per_s) for feed in firsts]
+
+    def _as_seen_inside(self, member: Member, feed: StripeState, level: tuple[float, int]) -> StripeState:
+        """Every source outside the site is the origin, and no machine is to blame for its pace.
+
+        Nor is one whose slots for later tiers also feed other sites: a machine that is behind would replace it.
+        """
+        if site_of(feed.source):
+            return replace(feed, source=None, starved=1.0, origin_fails=False)
+        if not (source := self.members.get(feed.source or "")):
+            return feed
+        is_shared = self.feeds_afar and not source.holder and source.tier < member.tier
+        keeps_up = feed.lacking_bytes <= level[0] or (
+            is_shared and (not member.urgent or feed.bytes_per_s >= SHARED_PACE * level[1])
+        )
+        return replace(feed, starved=1.0) if keeps_up else feed
 
     def _add(self, peer: Peer) -> Member:
         member = Member(peer, [self._bytes / self.stripes] * self.stripes, [None] * self.stripes)
@@ -254,6 +278,10 @@ class Burst:
         if is_due and self._crowds_an_uplink(fit):
             self._crowded, self._regrouped_at = True, now
             return placed
+        if is_due and not judged and self._merges_left and self._strains_the_gateways(fit):
+            self._regrouped_at, self._merges_left = now, self._merges_left - 1
+            yield from self._build(placed, tiers_wide=2)
+            return []
         if is_due and not (self._crowded or judged):
             yield from self._bring_forward(fit, now)
         if judged or (is_due and self._holders_grew and len(fit) < len(placed)):
@@ -298,13 +326,10 @@ class Burst:
             if member.tier.demotion == 0:
                 tiers.setdefault(member.tier, []).append(member)
         merged: list[Member] = []
-        relieves = any(member.urgent and not member.is_way_out for member in self._receivers)
         most = max(self._tier_bytes / 4, MERGED_SHARE * self._bytes)
         for _, members in sorted(tiers.items(), reverse=True):
             progress = self._bytes - min(sum(member.lacking) for member in members)
-            entrances = [member for member in members if self.is_fed_from_afar and None in member.parents]
-            # A gateway that stayed on top would have to send two copies.
-            stays = entrances and not (relieves and any(member.is_way_out for member in entrances))
+            stays = self.is_fed_from_afar and any(None in member.parents for member in members)
             if stays or len(members) >= 2 * (joining + len(merged)) or progress > most:
                 break
             merged += members
@@ -327,12 +352,20 @@ class Burst:
             for tiers in entering.values()
         )
 
-    def _build(self, members: list[Member], before: Tier | None = None) -> Effort:
+    def _strains_the_gateways(self, fit: list[Member]) -> bool:
+        """Whether their slots are taken although other sites need them, and one tier of all would cure that."""
+        urgent = {member: sum(member.lacking) for member in fit if member.urgent}
+        if not (self.feeds_afar and has_ways_out(urgent)) or len(self._receivers) < len(self.members):
+            return False
+        free = (self.stripes - sum(child.urgent for child, _ in m.children) for m in urgent if m.is_way_out)
+        return sum(free) < self.stripes and max(urgent.values()) < min(urgent.values()) + 2 * self._tier_bytes
+
+    def _build(self, members: list[Member], before: Tier | None = None, tiers_wide: int = 1) -> Effort:
         """Builds new trees for these members, as a tier after all those of their fitness, or else `before`
         one.
         """
         self._repair.unplace(members)
-        groups = self._groups(members)
+        groups = self._groups(members, tiers_wide)
         for number, group in enumerate(groups):
             tier = Tier(0, before.order - (len(groups) - number) / 1024) if before else self._next_tier(group)
             uplink_slots = round(self._uplink_links / 2 * self.stripes)
@@ -345,10 +378,10 @@ class Burst:
     def _next_tier(self, group: list[Member]) -> Tier:
         return Tier(self._demotion(group[0]), next(self._orders))
 
-    def _groups(self, members: Iterable[Member]) -> list[list[Member]]:
+    def _groups(self, members: Iterable[Member], tiers_wide: int = 1) -> list[list[Member]]:
         """Machines of the same fitness that are about equally far along, the first to finish first."""
         keys = {member: (self._demotion(member), sum(member.lacking)) for member in members}
-        width = self._tier_bytes
+        width = tiers_wide * self._tier_bytes
         if self._crowded and (fit := [lacking for demotion, lacking in keys.values() if not demotion]):
             width = max(width, (max(fit) - min(fit)) / max(self._uplink_links // 2, 1) + 1)
         groups: list[list[Member]] = []
@@ -372,10 +405,3 @@ class Burst:
                 free[member] = self.stripes - sum(child.tier < tier for child, _ in member.children)
                 idle[member] = free[member] - (self._load_elsewhere(member.peer.name) if member.holder else 0)
         return +idle if (+idle).total() >= self.stripes else +free
-
-
-def _as_seen_inside(feed: StripeState, level_bytes: float) -> StripeState:
-    """Every source outside the site is the origin, and no machine is to blame for its pace."""
-    if site_of(feed.source):
-        return replace(feed, source=None, starved=1.0, origin_fails=False)
-    return replace(feed, starved=1.0) if feed.source and feed.lacking_bytes <= level_bytes else feed

@@ -80,6 +80,7 @@ class Fanout:
         holders: Mapping[str, Peer],
         now: float,
         from_afar: int | None = None,
+        feeds_afar: bool = False,
     ) -> Iterator[dict[str, FetchPlan] | None]:
         """Does the work of `plan` in steps.
 
@@ -97,7 +98,7 @@ class Fanout:
         spares = receivers.keys() - urgent
         paused = {name for others in (self._urgent.values() if spares else ()) for name in spares & others}
         burst.is_fed_from_afar, burst.is_in_a_site = from_afar is not None, self.is_in_a_site
-        spent, burst.lag_s = 0, self.lag_s
+        spent, burst.lag_s, burst.feeds_afar = 0, self.lag_s, feeds_afar
         for effort in self._work_on(burst, receivers, holders, paused, now):
             if (spent := spent + effort) >= FEEDS_A_STEP:
                 spent = 0

@@ -40,7 +40,7 @@ def build_trees(
                 [local.popleft() for _ in range(min(len(local), stripes * len(members)))], stripes
             )
             # Spare slots sit near the top of the trees, where other racks and later tiers lose least by them.
-            keeps = not local and (bool(remote) or not _has_ways_out(tier))
+            keeps = not local and (bool(remote) or not has_ways_out(tier))
             spare = _build_rack(members, entries, [int(keeps)] * stripes, ())
             local.extend(slot for slots in spare for slot in slots if slot)
             yield len(members) * stripes // 2
@@ -74,7 +74,7 @@ def build_shallowest_trees(tier: Sequence[Member], free: Mapping[Member, int], s
             slots += [(depth + 1, member)] * (share[member] - (not number and share[member] > 1))
 
 
-def _has_ways_out(members: Iterable[Member]) -> bool:
+def has_ways_out(members: Iterable[Member]) -> bool:
     """Whether only some are gateways. The slots that are left over must then be theirs."""
     return len({member.is_way_out for member in members}) > 1
 
@@ -138,7 +138,7 @@ def _build_racks(racks: Mapping[str, list[Member]], entries: list[list[Slot]]) -
     spared = [s for s, slots in enumerate(entries) if slots == [None] and 2 * sum(urgent) > len(urgent)]
     no_spare = {rack: all(member.urgent for member in members) for rack, members in racks.items()}
     # One slot of each stripe is kept for the next tier, in a rack just below the top.
-    keeps = not _has_ways_out(chain(*racks.values()))
+    keeps = not has_ways_out(chain(*racks.values()))
     needs = [max(len(racks) - len(slots) + keeps, 0) for slots in entries]
     way_out = {rack: any(member.is_way_out for member in members) for rack, members in racks.items()}
     shares = _share_out(

@@ -296,7 +296,8 @@ class Guide:
         enters = self._entrances.concerns(version, bool(holders))
         stripes = stripes_among_sites(size) if enters else None
         began_at = cache.now
-        steps = self._fanout.plan_in_steps(swarm.cargo, receivers, holders, began_at, stripes)
+        feeds_afar = self._entrances.feeds_others(version)
+        steps = self._fanout.plan_in_steps(swarm.cargo, receivers, holders, began_at, stripes, feeds_afar)
         while (changed := next(steps)) is None:
             yield False
         self._take_plans(swarm, receivers, changed)

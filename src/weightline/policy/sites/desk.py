@@ -20,6 +20,8 @@ QUIET_S, MOST_GATHERING_S = 0.15, 0.6
 HOP_S, HOP_SHARE, MOST_APART_S = 0.2, 1 / 32, 1.0
 """Each batch of newcomers is one hop deeper than the last. That costs nothing if it is also one hop later,
 so batches are kept apart by that time plus that share of a fetch (journal/trees-among-sites.md)."""
+PROMPT_BATCHES = 3
+"""So many are exempt, since a few hops cost less than the wait."""
 TAKING_OVER_S = 1.5
 """The time in which all the sites of a burst that is under way find their new planner."""
 GONE_AFTER_S = 3.0
@@ -40,8 +42,9 @@ class _Burst:
     finished_at: dict[str, float] = field(default_factory=dict)
     fastest_bytes_per_s: float = 0.0
     plan_at: float = -math.inf
+    batches: int = 0
     gathered_at: float = -math.inf
-    """When it last placed newcomers beside other sites."""
+    """When it last placed newcomers."""
     gathering_since: float | None = None
 
 
@@ -102,8 +105,8 @@ class Desk:
                 if site not in holders and now > burst.finished_at.get(site, -math.inf) + SUMMARY_LAG_S:
                     trees.leave(site)
             if burst.heard_at:
-                if burst.gathering_since is not None and len(burst.heard_at) > 1:
-                    burst.gathered_at = now
+                if burst.gathering_since is not None:
+                    burst.batches, burst.gathered_at = burst.batches + 1, now
                 burst.plan_at, burst.gathering_since = now + REPLAN_S, None
                 trees.plan(holders, now)
             else:
@@ -132,4 +135,5 @@ def _gather(burst: _Burst, newcomer: Need, now: float) -> None:
         fetch_s = newcomer.total_bytes / max(newcomer.bytes_per_s, 1)
         apart_at = burst.gathered_at + min(HOP_S + HOP_SHARE * fetch_s, MOST_APART_S)
         quiet_at = min(now + QUIET_S, burst.gathering_since + MOST_GATHERING_S)
-        burst.plan_at = max(burst.plan_at, apart_at if apart_at > burst.gathering_since else quiet_at)
+        is_too_soon = burst.batches >= PROMPT_BATCHES and apart_at > burst.gathering_since
+        burst.plan_at = max(burst.plan_at, apart_at if is_too_soon else quiet_at)

@@ -107,6 +107,11 @@ class Entrances:
         has_both = 0 < 2 * self._wan_bytes_per_s <= self._link_bytes_per_s < math.inf
         return machine in self.gateways and not has_both
 
+    def feeds_others(self, version: str) -> bool:
+        return (entrance := self._entrances.get(version)) is not None and any(
+            f.relayed for f in entrance.feeds
+        )
+
     def begin_term(self) -> None:
         self.gateways, self._entrances, self._finished, self._changed = {}, {}, {}, {}
         self._put_off, self._ways_out = set(), {}

@@ -267,6 +267,7 @@ class SiteTrees:
                     self._outlets_of(route.peers, (member, stripe)),
                     route.origin_after_s,
                     self._outlets_of(route.last_resort, (member, stripe)),
+                    member.feeds_in(stripe),
                 )
                 for stripe, route in enumerate(routes)
             )

@@ -135,3 +135,16 @@ def test_the_slower_site_waits_for_its_plan_and_takes_over_from_one_that_falls_s
         assert all(
             [each.site for each in feed.sources] == sources for feed in desk.feeds("oslo", needs)["m:1"]
         )
+
+
+def test_sites_that_trickle_in_are_placed_in_batches_that_are_a_hop_apart() -> None:
+    desk, needs, placed_at = Desk(lambda _: {}), {}, {}
+    for tick in range(240):
+        if tick % 4 == 0 and tick < 200:
+            needs[f"s{tick}"] = {"m:1": need_of(f"s{tick}")}
+        for site, need in needs.items():
+            desk.hear(Site(site), need, tick / 20)
+        desk.plan(tick / 20)
+        placed_at = {site: tick for site, need in needs.items() if desk.feeds(site, need)} | placed_at
+    assert len(set(placed_at.values())) <= 14
+    assert max(placed_at[site] - int(site[1:]) for site in needs) <= 21
