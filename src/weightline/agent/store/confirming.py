@@ -115,7 +115,7 @@ class Confirmations:
         return LookedElsewhere(order.version, problem=_PURGED) if answer.lost else answer
 
     async def _read(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
-        """Other sites are asked only if the origin cannot answer, or would have to be read whole, or is slow."""
+        """Other sites are asked only if the origin cannot answer, is slow, or would be read whole."""
         if not needed.files:
             return LookedElsewhere(order.version)
         if order.only_look or not needed.may_rely:
@@ -133,7 +133,7 @@ class Confirmations:
         return (answer or await self._ask_origin(order, needed)) if word.problem else word
 
     async def _ask_origin_first(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
-        """If a start waits while the origin hashes, another site may vouch sooner. That spares it work too."""
+        """If a start waits while the origin hashes, another site may vouch sooner, and so spare it."""
         hashing = threading.Event()
         asking = [origin := asyncio.create_task(self._ask_origin(order, needed, hashing))]
         try:

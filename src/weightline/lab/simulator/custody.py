@@ -22,8 +22,8 @@ from weightline.records.catalog import Change, Deletion
 from weightline.records.custody import CustodyOrders
 from weightline.records.machines import Machine
 from weightline.records.manifests import Manifest
-from weightline.records.proofs import SLOW_HASH_S
 from weightline.records.orders import Orders
+from weightline.records.proofs import SLOW_HASH_S
 
 
 class Dispatcher:

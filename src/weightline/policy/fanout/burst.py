@@ -37,7 +37,9 @@ ALWAYS_MENDED, MENDED_SHARE = 1_000, 1 / 8
 """With more feeds to mend than both, new trees come seconds sooner, and most machines move anyway."""
 USUAL_UPLINK_LINKS = 4.0
 MERGES_FOR_GATEWAYS = 4
+"""How often a burst's tiers are merged to free its gateways. Each time, entrances may have to dial again."""
 SHARED_PACE = 0.4
+"""A slot that also feeds another site need give only this share of the rate at which its stripe enters."""
 TURN_S = 5.0
 """A receiver with no source has this long to reach its stand-ins. By the clock, a retry meets others."""
 
@@ -201,7 +203,7 @@ class Burst:
     def _as_seen_inside(self, member: Member, feed: StripeState, level: tuple[float, int]) -> StripeState:
         """Every source outside the site is the origin, and no machine is to blame for its pace.
 
-        Nor is one whose slots for later tiers also feed other sites: a machine that is behind would replace it.
+        Nor is one whose slots for later tiers also feed other sites. One that lags would replace it.
         """
         if site_of(feed.source):
             return replace(feed, source=None, starved=1.0, origin_fails=False)
@@ -353,7 +355,7 @@ class Burst:
         )
 
     def _strains_the_gateways(self, fit: list[Member]) -> bool:
-        """Whether their slots are taken although other sites need them, and one tier of all would cure that."""
+        """Whether their slots are taken although other sites need them, and a single tier would cure that."""
         urgent = {member: sum(member.lacking) for member in fit if member.urgent}
         if not (self.feeds_afar and has_ways_out(urgent)) or len(self._receivers) < len(self.members):
             return False
