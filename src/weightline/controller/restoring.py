@@ -115,7 +115,7 @@ def _without_decisions(facts: Lasting) -> Lasting:
 
 
 def _hashed_names_in(backup: Path) -> set[str]:
-    return {layout.name_hash_in(layout.version_key(each.name)) for each in records_in(backup, Version)}
+    return {layout.hashed(each.name) for each in records_in(backup, Version)}
 
 
 def _is_a_guests(backup: Path) -> bool:

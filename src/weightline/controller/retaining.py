@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from weightline.controller import purging
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
-from weightline.origin.listing import whole_sizes
 from weightline.origin.tasks import in_parallel
 from weightline.policy.retention import (
     GATE_IS_SILENT,
@@ -177,7 +176,7 @@ class Retainer:
             purged = [
                 name for rule in rules for name in state.tags.get(rule.name, ()) if self._is_purged(name)
             ]
-            keys = await whole_sizes(core.origin.bucket, layout.VERSIONS)
+            keys = await core.origin.objects_of([*map(layout.hashed, purged)])
             for name in (name for name in purged if layout.version_key(name) in keys):
                 if layout.purging_key(name) in keys or layout.purged_key(name) not in keys:
                     await purging.withdraw(core, name, False, unattended=True)

@@ -11,16 +11,19 @@ import threading
 import time
 from bisect import bisect_left, bisect_right, insort
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 
 from weightline.common.files import sync
+from weightline.common.threads import try_to_start
 from weightline.origin.reserve import Reserve
 
 KEY = re.compile(r"\w[\w./-]{0,249}", re.ASCII)
 _OPEN_FILES = 32
 _SCAN_SHARE = 0.02
 """The most time that is spent on looking for files that were put back."""
+_SCANNED_AT_ONCE = 50_000
+"""With more objects than this, no request waits for that."""
 
 
 def etag_of(status: os.stat_result) -> str:
@@ -169,10 +172,15 @@ class ObjectFiles:
 
     def _take_in_strangers(self) -> None:
         """Indexes the files that somebody has put back, if the folder has changed."""
-        changed_ns, began_at = self._objects.stat().st_mtime_ns, time.monotonic()
-        if changed_ns == self._scanned_as or began_at < self._scan_at:
+        changed_ns = self._objects.stat().st_mtime_ns
+        if changed_ns == self._scanned_as or time.monotonic() < self._scan_at:
             return
         self._scan_at = math.inf
+        if len(self._keys) < _SCANNED_AT_ONCE or not try_to_start("scan", partial(self._scan, changed_ns)):
+            self._scan(changed_ns)
+
+    def _scan(self, changed_ns: int) -> None:
+        began_at = time.monotonic()
         try:
             if strangers := self.keys_on_disk().difference(self._keys.copy()):
                 self._sync()

@@ -227,16 +227,16 @@ def copy_at(key: str) -> StoredCopy | None:
 def copies_in(sizes: Mapping[str, int]) -> dict[str, list[StoredCopy]]:
     """The copies in a listing of files/, by SHA-256. Fit copies come first, then our own, then the newest."""
     copies: dict[str, list[StoredCopy]] = {}
-    hashed: dict[str, tuple[str, ...]] = {}
+    read_in: dict[str, tuple[str, ...]] = {}
     for key in sorted(sizes):
         if (name := key.rpartition("/")[2]).startswith(_HASHED):
             store, _, copy_id = name.removeprefix(_HASHED).rpartition(".")
-            hashed[copy_id] = (*hashed.get(copy_id, ()), store)
+            read_in[copy_id] = (*read_in.get(copy_id, ()), store)
         elif copy := copy_at(key):
             marked = copy.mark_key in sizes
             unfit = marked or (copy.kind is Kind.INLINE and sizes[key] != copy.bytes)
             copies.setdefault(copy.sha256, []).append(
-                structs.replace(copy, unfit=unfit, marked=marked, hashed_in=hashed.get(copy.id, ()))
+                structs.replace(copy, unfit=unfit, marked=marked, hashed_in=read_in.get(copy.id, ()))
             )
     for found in copies.values():
         found.sort(key=lambda copy: (not copy.unfit, copy.kind is not Kind.LINKED, copy.id), reverse=True)
@@ -275,7 +275,7 @@ def is_mark(key: str) -> bool:
 
 
 def holds_folder(version: str) -> str:
-    return f"{HOLDS}/{_hashed(version)}"
+    return f"{HOLDS}/{hashed(version)}"
 
 
 def hold_mark_key(hold: str) -> str:
@@ -289,7 +289,7 @@ def name_hash_in(key: str) -> str:
 
 
 def version_key(version: str) -> str:
-    return f"{VERSIONS}/{_hashed(version)}.json"
+    return f"{VERSIONS}/{hashed(version)}.json"
 
 
 def spare_key(claim_key: str) -> str:
@@ -302,19 +302,19 @@ def claims_in(keys: Iterable[str]) -> set[str]:
 
 
 def purged_key(version: str) -> str:
-    return f"{VERSIONS}/{_hashed(version)}.purged"
+    return f"{VERSIONS}/{hashed(version)}.purged"
 
 
 def purging_key(version: str) -> str:
-    return f"{VERSIONS}/{_hashed(version)}.purging"
+    return f"{VERSIONS}/{hashed(version)}.purging"
 
 
 def saver_key(version: str, cluster: str) -> str:
-    return f"{VERSIONS}/{_hashed(version)}{_SAVER}{cluster}"
+    return f"{VERSIONS}/{hashed(version)}{_SAVER}{cluster}"
 
 
 def saved_key(version: str, cluster: str) -> str:
-    return f"{SAVED}/{cluster}/{_hashed(version)}"
+    return f"{SAVED}/{cluster}/{hashed(version)}"
 
 
 def savers_in(keys: Iterable[str]) -> dict[str, set[str]]:
@@ -336,16 +336,16 @@ def scope_key(holder: str) -> str:
 
 
 def team_key(team: str) -> str:
-    return f"{TEAMS}/{_hashed(team)}"
+    return f"{TEAMS}/{hashed(team)}"
 
 
 def hint_key(fact: str) -> str:
-    return f"{HINTS}/{_hashed(fact)}"
+    return f"{HINTS}/{hashed(fact)}"
 
 
 def is_hint(key: str) -> bool:
     return bool(re.fullmatch(f"{HINTS}/[0-9a-f]{{40}}", key))
 
 
-def _hashed(text: str) -> str:
+def hashed(text: str) -> str:
     return blake3(text.encode()).hexdigest(20)

@@ -20,6 +20,8 @@ from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.reasons import WeightlineError
 
 VERSIONS_AT_A_TIME = 500
+FEW_NAMES = 256
+"""A look at each of more would cost as much as a listing of all."""
 
 NeededAmong = Callable[[tuple[FileEntry, ...]], Awaitable[Collection[str]]]
 
@@ -179,8 +181,14 @@ class Purge:
         return 0 if copy.kind is Kind.LINKED else copy.bytes
 
 
-async def holds_of(bucket: Bucket, hashed_names: Collection[str] | None) -> dict[str, int]:
-    """The sizes of those versions' holds, or of all."""
-    folders = [layout.HOLDS] if hashed_names is None else [f"{layout.HOLDS}/{each}" for each in hashed_names]
+async def holds_of(bucket: Bucket, names: Collection[str] | None) -> dict[str, int]:
+    """The sizes of the holds of those hashed names, or of all."""
+    few = names is not None and len(names) <= FEW_NAMES
+    folders = [f"{layout.HOLDS}/{each}" for each in names or ()] if few else [layout.HOLDS]
     found = await in_parallel(lambda folder: whole_sizes(bucket, folder, strict=True), folders)
-    return {key: size for sizes in found for key, size in sizes.items()}
+    return {
+        key: size
+        for sizes in found
+        for key, size in sizes.items()
+        if names is None or layout.name_hash_in(key) in names
+    }

@@ -19,7 +19,7 @@ from weightline.origin.layout import Claim, Kind, StoredCopy
 from weightline.origin.listing import exists, leave_witness, read_listed, whole_pages, whole_sizes
 from weightline.origin.passes import is_pass
 from weightline.origin.providers import Provider
-from weightline.origin.purge import VERSIONS_AT_A_TIME, NeededAmong, Purge, holds_of
+from weightline.origin.purge import FEW_NAMES, VERSIONS_AT_A_TIME, NeededAmong, Purge, holds_of
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.records.base import Data
 from weightline.records.deltas import all_stored
@@ -293,13 +293,21 @@ class Origin:
     async def announce_purge(self, version: str) -> None:
         await self._put(layout.purging_key(version))
 
-    async def _objects_of(self, version: str) -> dict[str, int]:
-        """The sizes of its claim and of the notes beside that."""
-        return await self._beside(layout.version_key(version))
+    async def objects_of(
+        self, hashed: Collection[str] | None, folder: str = layout.VERSIONS
+    ) -> dict[str, int]:
+        """The sizes of at least those versions' claims and of the notes beside them, or of all."""
+        if hashed is None or len(hashed) > FEW_NAMES:
+            return await whole_sizes(self.bucket, folder)
+        found = await in_parallel(lambda name: self._beside(f"{folder}/{name}"), hashed)
+        return {key: size for sizes in found for key, size in sizes.items()}
 
-    async def _beside(self, key: str) -> dict[str, int]:
-        stem, listed = key.removesuffix(".json"), dict[str, int]()
-        async with aclosing(whole_pages(self.bucket, key.rpartition("/")[0], after=stem)) as pages:
+    async def _objects_of(self, version: str) -> dict[str, int]:
+        return await self.objects_of([layout.hashed(version)])
+
+    async def _beside(self, stem: str) -> dict[str, int]:
+        listed = dict[str, int]()
+        async with aclosing(whole_pages(self.bucket, stem.rpartition("/")[0], after=stem)) as pages:
             async for page in pages:
                 listed |= {one["path"]: one["size"] for one in page if one["path"].startswith(stem)}
                 if page and page[-1]["path"] not in listed:
@@ -385,17 +393,19 @@ class Origin:
         )
 
     async def claims_beyond(
-        self, known: Collection[str], purged: bool = False, note_damage: bool = True
+        self,
+        known: Collection[str],
+        purged: bool = False,
+        note_damage: bool = True,
+        having: Collection[str] | None = None,
     ) -> list[tuple[Manifest, int]]:
-        """The manifests and GPUs of other versions than `known` that have, or have not, been purged."""
-        saved = await self.saved_beyond(known, note_damage)
-        return [(each.claim.manifest, each.claim.gpus) for each in saved if each.purged == purged]
+        """The manifests and GPUs of other versions than `known` that have, or have not, been purged.
 
-    async def _unheld_beyond(self, known: Collection[str], hashes: Collection[str]) -> list[Manifest]:
-        """Other versions than `known` that may have these files, are not purged, and whose holds are lost."""
-        users = await uses.users_of(self.bucket, hashes)
-        saved = await self.saved_beyond(known, note_damage=False, only_unheld=True, among=users)
-        return [all_stored(each.claim.manifest, each.claim.delta) for each in saved if not each.purged]
+        It may leave out those that have none of the SHA-256s in `having`.
+        """
+        users = None if having is None else await uses.users_of(self.bucket, having)
+        saved = await self.saved_beyond(known, note_damage, among=users)
+        return [(each.claim.manifest, each.claim.gpus) for each in saved if each.purged == purged]
 
     async def saved_beyond(
         self,
@@ -405,18 +415,15 @@ class Origin:
         among: Collection[str] | None = None,
     ) -> list[Saved]:
         """Every other version than `known`, whichever cluster has saved it. `among` has hashed names."""
-        passed_over = set(map(layout.version_key, known))
-        wanted = {f"{layout.VERSIONS}/{each}.json" for each in among or ()} - passed_over
-        if few := among is not None and len(wanted) <= uses.MOST_LOOKS:
-            found = await in_parallel(self._beside, [*wanted, *map(layout.spare_key, wanted)])
-        else:
-            found = [await whole_sizes(self.bucket, folder) for folder in (layout.VERSIONS, layout.SPARES)]
-        listed = {key: size for sizes in found for key, size in sizes.items()}
-        keys = layout.claims_in(listed) - passed_over
-        if not (keys := keys if among is None else keys & wanted):
+        if among is not None and not among:
             return []
-        holds = await holds_of(self.bucket, [*map(layout.name_hash_in, keys)] if few else None)
-        held = {key.rpartition("/")[0] for key in holds}
+        passed_over = set(map(layout.hashed, known))
+        wanted = None if among is None else set(among) - passed_over
+        listed = await self.objects_of(wanted) | await self.objects_of(wanted, layout.SPARES)
+        claimed = {layout.name_hash_in(key): key for key in layout.claims_in(listed)}
+        names = claimed.keys() - passed_over if wanted is None else claimed.keys() & wanted
+        keys = {claimed[name] for name in names}
+        held = {key.rpartition("/")[0] for key in await holds_of(self.bucket, names)}
         if only_unheld:
             settled = set(map(layout.name_hash_in, held.union(k for k in listed if k.endswith(".purged"))))
             keys = {key for key in keys if layout.name_hash_in(key) not in settled}
@@ -473,8 +480,10 @@ class Origin:
             known.add(other.version)
             if count % VERSIONS_AT_A_TIME == 0:
                 await asyncio.sleep(0)
-        for other in await self._unheld_beyond(known.union(names), free) if free else ():
-            free.difference_update(file.sha256 for file in other.files)
+        users = await uses.users_of(self.bucket, free) if free else set()
+        for each in await self.saved_beyond(known.union(names), False, only_unheld=True, among=users):
+            if not each.purged:
+                free -= {file.sha256 for file in all_stored(each.claim.manifest, each.claim.delta).files}
         with self._writing():
             return await purge.run(names, free, known)
 

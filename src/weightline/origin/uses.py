@@ -21,7 +21,7 @@ COMPLETE = f"{layout.USES}/complete"
 MOST_ENTRIES = 512
 """A hold on more files has a single entry, which every purge follows."""
 MOST_LOOKS = 4_000
-"""Beyond so many files or versions, a listing of all is cheaper."""
+"""For more files than this, it is cheaper to go through all versions."""
 _ANY_FILE = "any"
 _BYTES_A_HASH = len(json.encode("0" * 64)) + 1
 
@@ -53,8 +53,7 @@ async def users_of(bucket: Bucket, hashes: Collection[str]) -> set[str] | None:
     if not is_whole or len(hashes) > MOST_LOOKS:
         return None
     found = await in_parallel(lambda file: whole_sizes(bucket, f"{layout.USES}/{file}"), (_ANY_FILE, *hashes))
-    users = {key.split("/")[3].partition(".")[0] for listed in found for key in listed}
-    return users if len(users) <= MOST_LOOKS else None
+    return {key.split("/")[3].partition(".")[0] for listed in found for key in listed}
 
 
 async def enter_all(bucket: Bucket) -> None:

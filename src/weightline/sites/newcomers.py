@@ -4,7 +4,6 @@ from collections.abc import Callable
 from functools import cache, partial
 
 from weightline.origin import layout, neighbours
-from weightline.origin.listing import whole_sizes
 from weightline.origin.register import Shelf, shelf_of
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
@@ -70,7 +69,7 @@ class Newcomers:
         removed = (site for site in state.sites.values() if site.removed)
         notes = [neighbours.key_of(s.fleet, neighbours.REMOVED, f"{s.name}.{s.tenure}") for s in removed]
         await in_parallel(lambda key: bucket.put(key, b""), notes)
-        keys = await whole_sizes(bucket, layout.VERSIONS) if state.rulings else {}
+        keys = await self._origin.objects_of([*map(layout.hashed, state.rulings)])
         whole = [name for name in state.rulings if layout.purged_key(name) not in keys]
         return tuple(sorted(await self._registered(fleet, whole)))
 
@@ -88,7 +87,7 @@ class Newcomers:
         ]
         if not retired:
             return
-        keys = await whole_sizes(self._origin.bucket, layout.VERSIONS)
+        keys = await self._origin.objects_of([layout.hashed(version.name) for version in retired])
         savers, had_others = layout.savers_in(keys), len(state.sites) > 1
         fleet = self._sites.me.fleet if self._sites.me else ""
         fleets = await self._registered(fleet, [version.name for version in retired] if had_others else [])

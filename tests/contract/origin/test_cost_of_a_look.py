@@ -44,6 +44,25 @@ async def test_a_purge_lists_few_keys(crowded, tmp_path, monkeypatch):
     assert await writer.purge(old, []) == 10 and len(listed) < 500
 
 
+async def test_the_versions_with_a_file_are_found_by_few_keys(crowded, tmp_path, monkeypatch):
+    await vouch_for_index(writer := crowded.writer())
+    saved = await save(writer, "m:1", write_folder(tmp_path / "m", {"w": noise(10)}))
+    listed = count_listed(monkeypatch)
+    assert await writer.claims_beyond([], having=[saved.files[0].sha256]) == [(saved, 1)]
+    assert len(listed) < 500
+
+
+async def test_many_files_among_far_more_are_looked_up_one_by_one(tmp_path, monkeypatch):
+    origin, hashes = configure_origin(tmp_path), [f"{number:05x}".ljust(64, "0") for number in range(20_000)]
+    (objects := tmp_path / "disk/objects").mkdir(parents=True)
+    for each in hashes:
+        copy = layout.StoredCopy(each, layout.Kind.INLINE, "0" * 28, 0, 1, "")
+        (objects / copy.key.replace("/", ",")).touch()
+    async with serve(origin.config, StandIn) as origin.url:
+        listed = count_listed(monkeypatch)
+        assert all((await origin.writer().copies.find(hashes[::400])).values()) and len(listed) < 2_000
+
+
 async def test_everyday_looks_list_few_keys(crowded, tmp_path, monkeypatch):
     writer = crowded.writer()
     manifest = await save(writer, "m:1", write_folder(tmp_path / "m", {"w": noise(10)}))

@@ -3,11 +3,13 @@
 import errno
 import os
 import shutil
+import threading
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
+from tests.support.clusters.local import eventually
 from tests.support.origin.stand_in import configure_origin, noise, read_all, save, write_folder
 from weightline.origin import disk
 from weightline.origin.examiner import Examiner
@@ -97,6 +99,17 @@ def test_a_file_that_is_put_back_is_served_without_a_restart(tmp_path):
     Path(objects.path("v1/a")).write_bytes(b"a")
     os.utime(tmp_path / "origin/objects", (1, 1))
     assert [key for key, _ in objects.list("v1/", "", 10)] == ["v1/a"] and objects.has("v1/a")
+
+
+def test_no_listing_of_a_large_store_waits_for_that_search(tmp_path, monkeypatch):
+    objects, may_end = disk.ObjectFiles(tmp_path / "origin"), threading.Event()
+    monkeypatch.setattr(disk, "_SCANNED_AT_ONCE", 0)
+    objects.keys_on_disk = lambda: (may_end.wait(30), {"v1/a"})[1]
+    Path(objects.path("v1/a")).write_bytes(b"a")
+    os.utime(tmp_path / "origin/objects", (1, 1))
+    assert not objects.list("v1/", "", 10)
+    may_end.set()
+    eventually(lambda: objects.has("v1/a"))
 
 
 def test_an_object_that_was_read_lately_is_not_served_once_it_cannot_be_opened(tmp_path, monkeypatch):

@@ -1,6 +1,8 @@
 """Stories of purges, sweeps and restores that go by the origin's indexes."""
 
 import asyncio
+from functools import partial
+from itertools import product
 from unittest.mock import patch
 
 from tests.support.simulation import fleet_stories
@@ -8,7 +10,8 @@ from tests.support.simulation.fleet_stories import Story, _lose_everything
 from tests.support.simulation.names import SharedNames
 from tests.support.simulation.purge_stories import _cluster, _keys_in, _pair, _purge, _save
 from weightline.controller import sweeping
-from weightline.origin import layout, purge
+from weightline.controller.api import versions
+from weightline.origin import layout, purge, store
 
 STORIES: dict[str, Story] = {}
 SETTLED_S = 2 * sweeping.LOOK_EVERY_S
@@ -51,6 +54,21 @@ async def a_purge_reads_nothing_of_unrelated_versions(world: SharedNames) -> Non
     read, files = _watch_reads(world), _keys_in(world, layout.FILES)
     await _purge(b, "m:2")
     assert len(files - _keys_in(world, layout.FILES)) == 1 and not _records_of("unrelated:1", read)
+
+
+@story
+async def purges_beside_an_absent_site_list_no_names(world: SharedNames) -> None:
+    a, b = await _pair(world)
+    await _save(world, b, "theirs:1")
+    for name, like in (("own:1", ""), ("twin:1", "theirs:1")):
+        await _save(world, a, name, like)
+    world.fleet.cut("b")
+    await asyncio.sleep(SETTLED_S)
+    files = _keys_in(world, layout.FILES)
+    with patch.object(store, "whole_sizes", side_effect=AssertionError("the origin is listed")):
+        for name, call in product(("own:1", "twin:1"), (versions.retire_version, versions.purge_version)):
+            await a.call(partial(call, version=name, query=versions.ForceQuery(True), key=None))
+    assert len(files - _keys_in(world, layout.FILES)) == 1
 
 
 @story

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.support.clusters.local import eventually, publish, run_replicas, weightline
 from tests.support.origin.audits import WEIGHTS, Fleet, rot
+from tests.support.origin.purges import vouch_for_index
 from tests.support.origin.stand_in import write_folder
 from tests.support.transfer.rig import until
 from weightline.controller.sessions.other_versions import OtherVersions
@@ -202,6 +203,18 @@ async def test_any_list_of_this_catalog_lets_a_purged_copy_go_without_the_origin
     assert await answer("alone:1") == Needed(1, ())
     assert await answer("later:1") == Needed(1, ())
     running.cancel()
+
+
+async def test_that_list_gains_what_shares_a_file_with_a_later_purge(origin, fleet, tmp_path):
+    await vouch_for_index(origin.writer())
+    others, first = fleet.holders.other_versions, fleet.cache.state.versions.pop("m:1").manifest
+    assert await others.beside("none:1") == [first]
+    later = (await fleet.publish("later:1", w=b"later")).manifest
+    await fleet.publish("unrelated:1", w=b"unrelated")
+    fleet.cache.write(replace(await fleet.publish("twin:1", w=b"later"), retired=True, purged=True))
+    del fleet.cache.state.versions["later:1"], fleet.cache.state.versions["unrelated:1"]
+    await others._list()
+    assert await others.beside("twin:1") == [first, later]
 
 
 @pytest.mark.parametrize("has_answered", [False, True])

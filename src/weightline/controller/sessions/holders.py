@@ -113,7 +113,7 @@ class Holders:
         """
         if not hashes or is_guest(self._catalog.state.sites) or (held and held.barred):
             return ()
-        beyond = await self._beyond_catalog(held) if held else ()
+        beyond = await self._beyond_catalog(held, hashes) if held else ()
         needed = {
             file.sha256: file for manifest in beyond for file in manifest.files if file.sha256 in hashes
         }
@@ -133,10 +133,12 @@ class Holders:
         kept = frozenset(file.sha256 for version, file in uses if self.custodian_of(version))
         return FileUses(tuple({file.sha256: file for _, file in uses}.values()), kept)
 
-    async def _beyond_catalog(self, held: Version) -> list[Manifest]:
+    async def _beyond_catalog(self, held: Version, hashes: Collection[str]) -> list[Manifest]:
         versions = self._catalog.state.versions
         if (name := version_of(held.name)) not in versions:
-            return [manifest for manifest, _ in await self._origin.claims_beyond(set(versions))]
+            return [
+                manifest for manifest, _ in await self._origin.claims_beyond(set(versions), having=hashes)
+            ]
         return await self.other_versions.beside(name) if held.purged else []
 
     async def find(

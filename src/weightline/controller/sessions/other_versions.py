@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 from pathlib import Path
 
+from weightline.catalog.archive import with_files
 from weightline.catalog.catalog import Catalog
 from weightline.common.waiting import within
 from weightline.controller import notes
@@ -30,7 +31,7 @@ class Listing(Data):
 
 
 class OtherVersions:
-    """Lists them at the start and after each purge, so that purged copies can go while the origin is away.
+    """Lists them at the start and adds to that after a purge, so purged copies can go with the origin away.
 
     They are a lost cluster's, so any list that was made for this catalog will do if no newer can be had.
     A site among others makes none, and asks the other sites instead.
@@ -102,9 +103,21 @@ class OtherVersions:
     async def _read(self) -> str:
         catalog, purged = self._catalog, frozenset(self._purged())
         cluster, generation = catalog.cluster if catalog.loaded else "", catalog.generation
+        earlier, having = self._latest, None
         try:
-            claims = await self._origin.claims_beyond(set(catalog.state.versions), note_damage=False)
+            if self._is_of_this_catalog(earlier):
+                new = [
+                    await with_files(catalog, catalog.state.versions[n]) for n in purged - earlier.good_for
+                ]
+                having = {file.sha256 for version in new for file in version.manifest.files}
+            claims = await self._origin.claims_beyond(set(catalog.state.versions), False, False, having)
         except Exception as error:  # Nothing that the origin answers may stop the controller.
             return str(error) or repr(error)
-        self._latest = Listing(cluster, generation, purged, tuple(manifest for manifest, _ in claims))
+        kept = (
+            m
+            for m in earlier.manifests
+            if having is not None and having.isdisjoint(f.sha256 for f in m.files)
+        )
+        manifests = {each.version: each for each in (*kept, *(manifest for manifest, _ in claims))}
+        self._latest = Listing(cluster, generation, purged, tuple(manifests.values()))
         return ""

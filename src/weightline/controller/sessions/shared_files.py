@@ -5,6 +5,7 @@ from array import array
 from functools import cache, partial
 
 from weightline.controller.sessions.holders import FileUses, Holders
+from weightline.origin import layout
 from weightline.origin.register import SHELVES, Shelf, shelf_of
 from weightline.origin.store import Origin
 from weightline.origin.tasks import SharedCalls, in_parallel
@@ -57,20 +58,25 @@ class SharedFiles:
         state = self._catalog.state
         settled = {*state.versions, *(name for name, ruling in state.rulings.items() if ruling.purged)}
         due = state.taken.keys() - settled
-        async with self._reading:
-            for each in await self._origin.saved_beyond(settled | self._claimed.keys(), note_damage=False):
-                manifest = each.claim.manifest
-                # A version that has lost its hold and a file looks purged too.
-                files = (
-                    () if each.purged and await self._origin.is_purged(manifest.version) else manifest.files
-                )
-                self._claimed[manifest.version] = array("q", (hash(file.sha256) for file in files))
-        if not (due <= self._claimed.keys() and await self._are_all_names(settled | self._claimed.keys())):
+        # The origin is listed only if the register has a name that this site has not heard of.
+        for among in {layout.hashed(name) for name in due - self._claimed.keys()}, None:
+            async with self._reading:
+                await self._read_claims(settled, among)
+            if due <= self._claimed.keys() and await self._are_all_names(settled | self._claimed.keys()):
+                break
+        else:
             return hashes
         free = set(map(hash, hashes))
         for name in self._claimed.keys() - settled:
             free.difference_update(self._claimed[name])
         return frozenset(sha256 for sha256 in hashes if hash(sha256) not in free)
+
+    async def _read_claims(self, settled: set[str], among: set[str] | None) -> None:
+        for each in await self._origin.saved_beyond(settled | self._claimed.keys(), False, among=among):
+            manifest = each.claim.manifest
+            # A version that has lost its hold and a file looks purged too.
+            files = () if each.purged and await self._origin.is_purged(manifest.version) else manifest.files
+            self._claimed[manifest.version] = array("q", (hash(file.sha256) for file in files))
 
     async def _are_all_names(self, names: set[str]) -> bool:
         """The fleet's register also has those of which this site has never heard."""
