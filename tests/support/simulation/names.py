@@ -71,6 +71,8 @@ class SharedNames:
         self.network, self.store = self.fleet.network, self.fleet.store
         self.stories = defaultdict[str, Story](Story)
         self.removed: set[str] = set()
+        self.retired_apart: list[tuple[SimulatedSite, str]] = []
+        """Each was told that it has retired that only for itself, and to retry."""
         self.restored: set[str] = set()
         """In this round. Their catalogs may show starts and deployments that have ended."""
 
@@ -229,6 +231,7 @@ class SharedNames:
             return await site.call(lambda api: call(api, name, query, None))
         except WeightlineError as error:
             is_in_force = error.reason.cause == "not_yet_lasting"
+            self.retired_apart += [(site, name)] * ("is retired only here" in str(error))
             if error.reason.code in REFUSALS[: 3 if what == "purged" else 4] and not is_in_force:
                 self.stories[name].may_be.subtract(asked)
             raise
@@ -350,6 +353,9 @@ class SharedNames:
         self.counts["lists"] += 1
 
     async def _clear_all(self) -> None:
+        to_retry, self.retired_apart = self.retired_apart, []
+        for site, name in to_retry:
+            await self._try(self.retire(site, name, forcing=1), "retire")
         for site in self.fleet.sites.values():
             for name in list(site.state.deployments):
                 await site.attempt(commands.DeleteDeployment(name))
