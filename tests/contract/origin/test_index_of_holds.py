@@ -43,6 +43,7 @@ async def test_the_index_is_completed_from_holds_and_claims(origin, twins, entri
     await lose(writer := origin.writer(), layout.USES, entries)
     await lose(writer, layout.HOLDS, holds)
     await writer.complete_index()
+    assert len(await writer.bucket.sizes(layout.USES)) == len(twins) * len(FILES)
     await vouch_for_index(writer)
     assert await writer.purge(twins[0], []) == 0
 

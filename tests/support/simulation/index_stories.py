@@ -1,17 +1,20 @@
-"""Stories of purges, sweeps and restores that go by the origin's indexes."""
+"""Stories of purges, sweeps, restores and saves that spare the origin a listing or a look."""
 
 import asyncio
 from functools import partial
 from itertools import product
+from types import SimpleNamespace
 from unittest.mock import patch
 
 from tests.support.simulation import fleet_stories
-from tests.support.simulation.fleet_stories import Story, _lose_everything
+from tests.support.simulation.fleet_stories import Story, _cause_of, _lose_everything, _view
 from tests.support.simulation.names import SharedNames
 from tests.support.simulation.purge_stories import _cluster, _keys_in, _pair, _purge, _save
 from weightline.controller import sweeping
 from weightline.controller.api import versions
 from weightline.origin import layout, purge, store
+from weightline.records.headers import TERMS_HEADER
+from weightline.records.views import PUBLISHING_HEADER, VersionBody
 
 STORIES: dict[str, Story] = {}
 SETTLED_S = 2 * sweeping.LOOK_EVERY_S
@@ -131,3 +134,23 @@ async def a_site_that_has_yet_to_note_its_earlier_versions_finds_them(world: Sha
 @story
 async def a_site_notes_its_earlier_versions_for_its_restore(world: SharedNames) -> None:
     await _restore_after_an_upgrade(world, SETTLED_S)
+
+
+@story
+async def a_save_that_goes_by_its_publishers_look_gives_way_to_a_rival(world: SharedNames) -> None:
+    async def publish(api) -> None:
+        request = SimpleNamespace(headers={PUBLISHING_HEADER: "true", TERMS_HEADER: "{}"})
+        assert await _cause_of(versions.get_version(api, "m:2", versions.LatestQuery(), request))
+        world.fleet.cut("b", origin=False)
+        await _save(world, a, "m:2")
+        _lose(world, layout.VERSIONS, layout.SPARES, layout.FLEETS)
+        body = VersionBody((world._upload("w", b"other bytes"),), warm=0)
+        with patch.object(api.core.names, "_import", side_effect=AssertionError("it looks again")):
+            assert await _cause_of(versions.save_version(api, "m:2", body, None)) == "no_majority"
+
+    a, b = await _pair(world)
+    await b.call(publish)
+    world.fleet.heal()
+    await asyncio.sleep(SETTLED_S)
+    assert (await _view(b, "m:2")).files == (await _view(a, "m:2")).files
+    assert len(b.state.taken["m:2"].contents) == len(a.state.taken["m:2"].contents) == 1
