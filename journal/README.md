@@ -138,6 +138,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [name-look-ups](name-look-ups.md) | Slow name servers | |
 | [bounded-steps](bounded-steps.md) | Keeping one step from unseating every leader | |
 | [revocations-that-last](revocations-that-last.md) | Revocations that rest on no clock, and outlast a restore | |
+| [absent-sites](absent-sites.md) | How an absent site blocks only the versions that it has | |
 | [what-no-restore-can-know](what-no-restore-can-know.md) | Four limits, and why no design removes them | |
 | [regular-backups](regular-backups.md) | Where the leader's hourly backups lie, and which ones stay | |
 

@@ -11,6 +11,7 @@ from functools import partial
 from itertools import product
 from multiprocessing import Pool
 
+from tests.support.simulation.absences import simulate_absences
 from tests.support.simulation.anywhere import simulate_anywhere
 from tests.support.simulation.attachments import simulate_attachments
 from tests.support.simulation.contests import simulate_contest
@@ -69,6 +70,7 @@ def main() -> None:
         ("--summaries", simulate_summaries, "simulate what sites hear of each other as leaders change"),
         ("--retention", simulate_retention, "simulate a stream of releases under a rule of retain"),
         ("--upheavals", simulate_upheavals, "simulate a rule of retain through restores, joins and removals"),
+        ("--absences", simulate_absences, "simulate purges while sites are away, and go on importing"),
         ("--teams", simulate_teams, "simulate sites that make teams, and make and revoke tokens"),
         ("--anywhere", simulate_anywhere, "simulate starts that any site may run, with a lying guest"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),

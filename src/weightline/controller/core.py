@@ -8,12 +8,14 @@ from pathlib import Path
 from typing import Any
 
 from weightline.common.config import ControllerConfig
+from weightline.controller.absentees import Absentees
 from weightline.controller.backups import Backups
 from weightline.controller.clock import STARVED_STRETCH, TICK_S, TOLERANCE_S
 from weightline.controller.departures import Departures
 from weightline.controller.expiry import Expiry
 from weightline.controller.health import Health
 from weightline.controller.hearing import Hearing
+from weightline.controller.imports import Imports
 from weightline.controller.leader.audit import Audit
 from weightline.controller.leader.leadership import Leadership
 from weightline.controller.leader.upkeep import Upkeep
@@ -165,12 +167,16 @@ class Core:
         Newcomers(self.sites, self.origin, self._hearsay, self.recovery.saver_ids)
         self.retainer = Retainer(self)
         self.backups = Backups(self)
+        self.imports, self.absentees = Imports(self), Absentees(self)
+        self.names.imports, self.recovery.hear_missed_rulings = self.imports, self.imports.precede_recovery
         self.consents = Consents(
             self.sites,
             self.recovery.secure,
             self.await_fleet,
             self.recovery.saver_ids,
             self.retainer.hear_gate,
+            self.imports.borrowers,
+            self.absentees.excuse,
         )
         proofs = Proofs(self.sites, self.names, self.origin, self.audit.look_into)
         self._sessions.on_visited = Visitors(
@@ -246,6 +252,7 @@ class Core:
                 tasks.create_task(work())
             tasks.create_task(self._feeding.run())
             tasks.create_task(self.names.quorum.run())
+            tasks.create_task(self.imports.run())
             tasks.create_task(self.retainer.run(lambda: self.leader() == self.config.name))
             for work in (self.sites.run, self.names.run, self.names.registrar.run, self._hearsay.run):
                 tasks.create_task(work())

@@ -106,7 +106,9 @@ async def withdraw(
 
 async def clear(core: "Core", withdrawn: Sequence[Version]) -> None:
     """Finishes their purges together."""
-    consenting = await core.consents.to_purge(withdrawn[0].name) if core.names.are_shared else ()
+    # Any gives the clusters' ids. Not always the first, since a site that has gone away may have had that.
+    name = core.sites.home.rng.choice(withdrawn).name
+    consenting = await core.consents.to_purge(name) if core.names.are_shared else ()
     await _clear(core, withdrawn, False, consenting)
 
 

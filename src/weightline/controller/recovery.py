@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import reduce
@@ -97,6 +97,7 @@ class Recovery:
         self._problem = self._upload_problem = ""
         self._read_proofs: set[bytes] = set()
         self._recalled = asyncio.Event()
+        self.hear_missed_rulings: Callable[[], Awaitable[None]]
         self.beacon = Beacon(catalog, origin.bucket, self._id_at_origin)
         catalog.replica.before_opening_alone = self._look_for_other_controllers
         catalog.replica.before_growing = self._foretell_growth
@@ -338,6 +339,7 @@ class Recovery:
             awaited = [] if self.is_drill else silent
             doubt = await self._doubt_of_facts(stores) if mirrors and not (awaited or self.is_drill) else ""
             if not (self._is_guest or awaited or doubt):
+                await self.hear_missed_rulings()
                 await self._end_wait_for_facts(generation, facts)
             await self._repeat(_commands_to_keep(facts, catalog.state))
             if catalog.recovering:

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from weightline.common.waiting import within
 from weightline.controller import purging
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
@@ -154,8 +155,10 @@ class Retainer:
                 for tag in tags:
                     by_rule[tag.name.rpartition(":")[0]].setdefault(site, []).append(tag)
         problem = None
-        if silent := {*peers} - (answers.keys() & accounts.keys()):
-            problem = f"nothing goes until {listed(silent)} can be asked"
+        if crowded and (silent := {*peers} - (answers.keys() & accounts.keys())):
+            problem = await self._add_absent(
+                silent, [each for each in rules if each.name in crowded], by_rule
+            )
         looks = await asyncio.gather(
             *(self._view(each, by_rule[each.name], accounts, as_new) for each in rules)
         )
@@ -164,6 +167,27 @@ class Retainer:
         return [
             (rule, replace(view, problem=problem) if rule.name in crowded else view) for rule, view in looks
         ]
+
+    async def _add_absent(
+        self, silent: set[str], rules: list[Retention], by_rule: dict[str, dict[str, list[Tag]]]
+    ) -> str | None:
+        """Adds what the stores say of those sites. Gives the problem if they cannot."""
+
+        async def add(rule: Retention) -> None:
+            by_site = by_rule[rule.name]
+            due = [name for name, reason in judge(rule, by_site).items() if not reason]
+            dated = {tag.name for tags in by_site.values() for tag in tags if tag.age}
+            undated = [name for name in self._to_look_at(rule) if name not in dated]
+            by_site |= await self._core.absentees.tags(silent, rule, due, undated)
+
+        problem = f"nothing goes until {listed(silent)} can be asked"
+        if any(map(self._core.sites.is_reachable, silent)):
+            return problem
+        try:
+            await within(in_parallel(add, rules), ANSWER_S)
+        except (WeightlineError, TimeoutError) as error:
+            return f"{problem}, since {str(error) or 'a store does not answer'}"
+        return None
 
     async def _recheck(self, rules: list[Retention]) -> None:
         """Finds the purges that never ended at the origin, and whose mark a restore of some site has lost."""

@@ -22,6 +22,7 @@ from weightline.policy.sites import membership
 from weightline.records.anywhere import Dealings
 from weightline.records.base import Data, Stamp
 from weightline.records.deployments import Deployment
+from weightline.records.imports import ImportRound
 from weightline.records.machines import Enrolment
 from weightline.records.mirrors import Mirror
 from weightline.records.retention import Retention
@@ -159,6 +160,8 @@ class Lasting(Data):
     """Pairs of a guest's name and a secret that seals its shares. No guest can read the origin."""
     has_noted_all: bool = False
     """The origin has a claim or a note for each of its versions. Release 0.6.0 left no notes."""
+    import_round: int = 0
+    """A catalog of an earlier round may have marks that have ended since."""
 
     @property
     def keys(self) -> set[tuple[str, str]]:
@@ -208,6 +211,7 @@ class Lasting(Data):
             released=(self.released | newer.released) - revoked,
             predecessors=self.predecessors | newer.predecessors,
             has_noted_all=self.has_noted_all or newer.has_noted_all,
+            import_round=max(self.import_round, newer.import_round),
             claimants=self.claimants | newer.claimants,
             seals=self.seals | newer.seals,
             sites=membership.merged(self.sites, newer.sites) if newer.sites else self.sites,
@@ -251,6 +255,7 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
     mirrors: dict[str, Mirror] = {}
     tokens: dict[str, NamedToken] = {}
     seals: set[tuple[str, bytes]] = set()
+    import_round = 0
     retired, purged = set[str](), set[str]()
     revoked, released = set[tuple[str, str]](), set[tuple[str, str]]()
     for record in records:
@@ -268,6 +273,8 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
             retention[record.name] = record
         elif type(record) is Mirror:
             mirrors[record.name] = record
+        elif type(record) is ImportRound:
+            import_round = max(import_round, record.number)
         elif type(record) is Team:
             teams[record.name] = record
         elif type(record) is NamedToken and record.revoked:
@@ -295,6 +302,7 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
         mirrors=mirrors,
         revoked_tokens=tokens,
         seals=frozenset(seals),
+        import_round=import_round,
     )
 
 

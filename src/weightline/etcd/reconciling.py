@@ -100,7 +100,9 @@ def reconcile(
     for name, inventory in state.inventories.items():
         # Its machine may have got copies since, and any list that it sends is newer.
         yield Deletion(Inventory, name) if name in forgotten else replace(inventory, sequence=0, partial=True)
-    awaits_facts = may_lack_facts or state.deleted_deployments.awaits_facts
+    # Other sites may have retired, without this one, the versions whose marks it has ended since.
+    is_behind = facts.import_round > max((each.number for each in state.import_rounds.values()), default=0)
+    awaits_facts = may_lack_facts or is_behind or state.deleted_deployments.awaits_facts
     detached = detached_among(state, facts.detached)
     yield from (Deletion(Attachment, name) for name in sorted(detached))
     yield from (each for each in doubted_among(state, facts.settings) if each.name not in detached)

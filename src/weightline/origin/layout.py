@@ -19,6 +19,7 @@
     fleets/ID/guests/   each guest's lists of what a restore must not undo
     fleets/ID/receipts/ each guest's list of trusted sites, as it has signed it
     fleets/ID/names/    the register of that fleet's versions, which shows that a name is free
+    imports/...         the versions that each site may be using, as origin/imports.py says
     mirrors/ID/...      in a mirror, that cluster has added it
     promoted/ID/EPOCH   that mirror, which is this store, has been made the origin
     device              at the own origin, no object, but the name of the disk that it serves
@@ -64,6 +65,7 @@ FLEETS = f"{FORMAT}/fleets"
 MIRRORS = f"{FORMAT}/mirrors"
 PROMOTED = f"{FORMAT}/promoted"
 DEVICE = f"{FORMAT}/device"
+IMPORTS = f"{FORMAT}/imports"
 HINTS = f"{FORMAT}/hints"
 SCOPES = f"{FORMAT}/scopes"
 TEAMS = f"{FORMAT}/teams"

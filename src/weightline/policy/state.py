@@ -15,6 +15,7 @@ from weightline.records.custody import Custody
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.guidance import Rebuild
+from weightline.records.imports import ImportMark, ImportRound
 from weightline.records.leases import Lease
 from weightline.records.loads import Wanted
 from weightline.records.machines import Enrolment, Inventory, Machine
@@ -106,6 +107,8 @@ class CatalogState:
         self.sites: dict[str, Site] = {}
         self.invitations: dict[str, Invitation] = {}
         self.standings: dict[str, Standing] = {}
+        self.import_rounds: dict[str, ImportRound] = {}
+        self.import_marks: dict[str, ImportMark] = {}
         self.remote_starts: dict[str, RemoteStart] = {}
         self.splits: dict[str, Split] = {}
         self.dealings: dict[str, Dealings] = {}
@@ -139,6 +142,8 @@ class CatalogState:
             Site: self.sites,
             Invitation: self.invitations,
             Standing: self.standings,
+            ImportRound: self.import_rounds,
+            ImportMark: self.import_marks,
             RemoteStart: self.remote_starts,
             Split: self.splits,
             Dealings: self.dealings,

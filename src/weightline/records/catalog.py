@@ -7,6 +7,7 @@ from weightline.records.changes import LoggedChange
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
+from weightline.records.imports import ImportMark, ImportRound
 from weightline.records.leases import Lease
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Inventory, Machine
@@ -79,6 +80,8 @@ LiveRecord = (
     | Site
     | Invitation
     | Standing
+    | ImportRound
+    | ImportMark
     | RemoteStart
     | Split
     | Dealings

@@ -10,6 +10,7 @@ from weightline.records.base import Data, Stamp
 from weightline.records.deadlines import Deadline
 from weightline.records.deltas import Delta
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits, Wish
+from weightline.records.imports import ImportRound
 from weightline.records.machines import Duty, MachineSpec, Node
 from weightline.records.manifests import Manifest
 from weightline.records.mirrors import Mirror, ScrubPlace, Stored
@@ -149,6 +150,31 @@ class NoteCleared(Data, tag=True):
     """The files of these purged versions have been dealt with at the origin. Needs format 3."""
 
     versions: tuple[str, ...]
+
+
+class MarkImport(Data, tag=True):
+    """A store or another site has this site's mark. Or this site lends its own to `borrower`."""
+
+    version: str
+    round: int
+    """That of the site which is to use the version. Its own mark is void if another has begun since."""
+    borrower: str = ""
+
+
+class EndMarks(Data, tag=True):
+    """Ends those of these versions that nothing here needs, holds or has borrowed."""
+
+    versions: tuple[str, ...]
+    rounds: dict[str, int]
+    """Each borrower's latest whole round, which has what it borrowed in earlier ones."""
+
+
+class BeginRound(Data, tag=True):
+    round: ImportRound
+
+
+AboutImports = MarkImport | EndMarks | BeginRound
+"""They need format 5."""
 
 
 class RecordDamage(Data, tag=True):
@@ -488,6 +514,7 @@ Command = (
     | MakeToken
     | RevokeToken
     | NoteCleared
+    | AboutImports
     | RecordDamage
     | RecordStores
     | SetDeployment

@@ -2,12 +2,14 @@
 
 The site that is asked collects every trusted site's consent, then commits the ruling, and then tells it to
 all. Several may do so at once, and each may stop anywhere: a consent lapses, and a ruling spreads.
+A site that is away need not consent if the stores show that it does not have the version.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import asynccontextmanager
 
+from weightline.common.waiting import within
 from weightline.policy.needs import refuse_new_purge
 from weightline.records.base import Data
 from weightline.records.catalog import STILL_RECOVERING
@@ -39,6 +41,8 @@ class Assent(Data):
     """The tenures of the trusted sites that it knows, to any of which it may have given the version."""
     is_bound: bool
     """The news is in force here."""
+    borrowers: frozenset[str] | None = frozenset()
+    """The sites that use the version on this one's mark. None if it cannot tell."""
 
 
 MOVE = Call("motion", Motion, Assent)
@@ -52,7 +56,11 @@ class Consents:
         await_fleet: Callable[[], Awaitable[None]],
         cluster_ids: Callable[[], set[str]],
         hear_gate: Callable[[str], Awaitable[None]],
+        borrowers: Callable[[str], frozenset[str] | None],
+        excuse: Callable[[Collection[str], str, Retention | None], Awaitable[set[str]]],
     ) -> None:
+        self._borrowers = borrowers
+        self._excuse = excuse
         self._hear_gate = hear_gate
         self._sites = sites
         self._home = sites.home
@@ -73,7 +81,9 @@ class Consents:
         async def collect() -> None:
             if rule or not self._ruling(version).binding:
                 asked = Motion(consent=GiveConsent(version, motion, rule=rule))
-                _require_all(await self._put(asked, assents, guests), f"{version} was not retired")
+                failures = await self._put(asked, assents, guests)
+                await self._go_on_without(failures, assents, version, rule)
+                _require_all(failures, f"{version} was not retired")
 
         try:
             yield collect
@@ -84,7 +94,7 @@ class Consents:
             if isinstance(error, WeightlineError):
                 await asyncio.shield(releases[0])
             raise
-        if unbound := await self.announce(version, motion):
+        if unbound := await self.announce(version, motion, may_bar=True):
             message = (
                 f"{version} is retired here, but not yet in {listed(unbound)}, where it will be once that is "
                 "reached and no deployment needs it; retry to learn when"
@@ -96,10 +106,37 @@ class Consents:
         assents: dict[str, Assent] = {}
         asked = Motion(HearRulings((self._ruling(version),)), GiveConsent(version, "", purge=True))
         guests = self._guests_of(version) if by_rule else []
-        _require_all(await self._put(asked, assents, guests), f"{version} was not purged")
-        return {cluster for assent in assents.values() for cluster in assent.clusters}
+        failures = await self._put(asked, assents, guests)
+        excused = await self._go_on_without(failures, assents, version)
+        _require_all(failures, f"{version} was not purged")
+        return excused.union(*(assent.clusters for assent in assents.values()))
 
-    async def announce(self, version: str, motion: str = "") -> tuple[str, ...]:
+    async def _go_on_without(
+        self,
+        failures: dict[str, WeightlineError],
+        assents: Mapping[str, Assent],
+        version: str,
+        rule: Retention | None = None,
+    ) -> set[str]:
+        """Empties `failures` if all are of absent sites that lack the version. Gives their clusters' ids."""
+        trusted = nearest_trusted(self._sites)
+        if not failures or any(name not in trusted or self._sites.is_reachable(name) for name in failures):
+            return set()
+        try:
+            for lent in (self._borrowers(version), *(assent.borrowers for assent in assents.values())):
+                if lent is None or not lent.isdisjoint(failures):
+                    raise WeightlineError(Code.CONFLICT, "it may have been imported from another site")
+            clusters = await within(self._excuse(failures.keys(), version, rule), ANSWER_S)
+        except (WeightlineError, TimeoutError) as error:
+            why = WeightlineError(
+                Code.CONFLICT, f"it cannot be reached, and {str(error) or 'nor can a store'}"
+            )
+            failures |= dict.fromkeys(failures, why)
+            return set()
+        failures.clear()
+        return clusters
+
+    async def announce(self, version: str, motion: str = "", may_bar: bool = False) -> tuple[str, ...]:
         """Tells all sites of the ruling, and returns those in which it may not be in force."""
         ruling, assents = self._ruling(version), dict[str, Assent]()
         news = Motion(HearRulings((ruling,), motion))
@@ -107,6 +144,8 @@ class Consents:
         failures, (obeying, silent), _ = await asyncio.gather(
             self._put(news, assents), ask_each(self._sites, guests, MOVE, news, ANSWER_S), self._secure()
         )
+        if may_bar:
+            await self._go_on_without(failures, assents, version)
         failures, assents = failures | silent, assents | obeying
         return tuple(sorted({*failures, *(name for name, each in assents.items() if not each.is_bound)}))
 
@@ -170,7 +209,12 @@ class Consents:
                 await self._hear_gate(motion.consent.version)
             await self._home.submit(motion.consent)
         trusted = {n: site.tenure for n, site in self._home.known.items() if not (site.guest or site.removed)}
-        return Assent(frozenset(self._cluster_ids()), trusted, is_bound)
+        names = (
+            [motion.consent.version]
+            if motion.consent
+            else [r.name for r in (motion.news or HearRulings(())).rulings]
+        )
+        return Assent(frozenset(self._cluster_ids()), trusted, is_bound, self._borrowers("".join(names[:1])))
 
 
 def _require_all(failures: Mapping[str, WeightlineError], outcome: str) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
+from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -82,6 +83,15 @@ def ruled_by_others(sites: Sites, lists: Iterable[Lasting]) -> Iterator[tuple[st
             yield from each.rulings.items()
 
 
+class Marks(Protocol):
+    """See controller/imports.py."""
+
+    @property
+    def awaits_first_round(self) -> bool: ...
+    def begin(self, name: str) -> None: ...
+    async def mark(self, versions: Iterable[str]) -> None: ...
+
+
 class SharedNames:
     """Any controller imports. A claim never changes, so it does not matter who supplies it."""
 
@@ -100,6 +110,7 @@ class SharedNames:
         self._catalog = sites.home.catalog
         self._origin = origin
         self.hearsay = hearsay
+        self.imports: Marks
         self.registrar = Registrar(sites, origin.bucket)
         self.quorum = Quorum(sites, hearsay, origin)
         self.hear_all = hearsay.hear_all
@@ -181,12 +192,18 @@ class SharedNames:
                 await asyncio.sleep(RETRY_S)
 
     async def prepare(self, command: commands.Command) -> None:
-        if not isinstance(command, commands.SteerPods | commands.AdoptServers):
-            await self.make_known(_versions_in(command))
-            return
-        with suppress(WeightlineError, TimeoutError):
-            async with asyncio.timeout(BATCH_WAIT_S):
+        match command:
+            case commands.SteerPods() | commands.AdoptServers():
+                with suppress(WeightlineError, TimeoutError):
+                    await within(self.make_usable(_versions_in(command)), BATCH_WAIT_S)
+            case commands.StopStarts() | commands.WarmVersion(copies=0):
                 await self.make_known(_versions_in(command))
+            case _:
+                await self.make_usable(_versions_in(command))
+
+    async def make_usable(self, versions: Iterable[str]) -> None:
+        await self.make_known(names := list(versions))
+        await self.imports.mark(names)
 
     async def make_known(self, versions: Iterable[str]) -> None:
         """Returns once the image has those that exist, and that this site may know of."""
@@ -237,6 +254,7 @@ class SharedNames:
             return
         if catalog.recovering:
             raise WeightlineError.of(STILL_RECOVERING)
+        self.imports.begin(name)
         was_ruled = name in catalog.state.rulings
         found, is_informed = await asyncio.gather(self._find_surely(name), self.hearsay.catch_up())
         if name in catalog.state.rulings and not was_ruled:
@@ -244,7 +262,7 @@ class SharedNames:
         if found.claim:
             await self.hearsay.record(*filter(None, [found.owner]))
             retired = found.retired or name in catalog.state.rulings
-            if not (retired or is_informed or self.is_guest):
+            if not (retired or self.is_guest) and (self.imports.awaits_first_round or not is_informed):
                 retired = await self._is_listed_as_retired(name)
             # This site's own publish may have been interrupted after its claim.
             is_own = found.claim.cluster == catalog.cluster
@@ -392,6 +410,8 @@ def _versions_in(command: commands.Command) -> Iterator[str]:
             yield from filter(None, (changes.version or "", *(changes.with_versions or {}).values()))
         case commands.WarmVersion() | commands.StopStarts() | commands.Attach() if command.version:
             yield command.version
+        case commands.ShareCache():
+            yield command.cache.version
         case commands.ClaimPod():
             yield from command.pod.spec.versions
         case commands.SteerPods():

@@ -233,6 +233,24 @@ async def a_save_just_after_a_promotion_is_told_to_wait(world: WithMirror, a: Si
         pass
 
 
+@story
+async def a_late_copier_deletes_nothing_while_a_site_is_behind(world: WithMirror, a: SimulatedSite) -> None:
+    """It undoes its copy of a purged version, whose files the absent site's versions may have too."""
+    await world.fleet.add("b", REGION, machines=0, invited_by="a")
+    await _save_in_both(world, a)
+    await _purge(a, "m:1")
+    world.fleet.cut("b")
+    world.store.is_away, world.mirror.delay_s = True, lambda: 0.002
+    await _promote(a, force=True)
+    await asyncio.sleep(10)
+    world.store = world.mirror
+    world._upload("w", b"m:1")
+    claim = await a.call(lambda api: api.core.upkeep.claim_of("m:1"))
+    with suppress(WeightlineError):
+        await a.call(lambda api: api.core.upkeep._clear_in(api.core.origin, claim))
+    assert _copies(world.mirror)
+
+
 async def _retire(site: SimulatedSite, name: str) -> None:
     await site.call(lambda api: versions.retire_version(api, name, versions.ForceQuery(), None))
 

@@ -280,6 +280,10 @@ def simulate(seed: int) -> Counter[str]:
     return play(World(seed), f"--first {seed} --seeds 1")
 
 
+def _was_closed(error: BaseException | None) -> bool:
+    return error is not None and (isinstance(error, GeneratorExit) or _was_closed(error.__context__))
+
+
 def play(world: Any, options: str) -> Counter[str]:
     """Runs anything with a `network`, `counts` and a `run`. `options` are those that repeat this run."""
     loop = NetworkLoop(world.network)
@@ -293,7 +297,7 @@ def play(world: Any, options: str) -> Counter[str]:
         def emit(self, record: logging.LogRecord) -> None:
             error = record.exc_info[1] if record.exc_info else AssertionError(record.getMessage())
             # The collector may close what an earlier seed has left suspended, at any moment.
-            if not isinstance(error.__context__, GeneratorExit):
+            if not _was_closed(error):
                 fail(error)
 
     # The only complaints without an exception are about the tasks of killed processes.

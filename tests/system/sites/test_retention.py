@@ -62,7 +62,8 @@ def test_a_stream_of_releases_leaves_only_the_latest_and_those_that_some_site_ne
         await_state(lab, "s0", "s1", "unreachable")
         there.stop([pinned.id])
         release(here, "t")
-        assert "s1" in here.retain("team/m", 1).problem
+        rule = here.retain("team/m", 1)
+        assert not rule.purged and all("s1" in (rule.problem or rule.spared[f"team/m:{t}"]) for t in "ux")
         assert not here.get_version("team/m:u").retired
         lab.fault("heal", "site:s1")
         eventually(lambda: all(there.get_version(f"team/m:{tag}").purged for tag in "ux"))

@@ -426,7 +426,9 @@ class Upkeep:
         """The catalog's versions are spared even if the store has lost their holds."""
         manifest = all_stored(claim.manifest, claim.delta)
         uses = await self._file_users.of({file.sha256 for file in manifest.files})
-        await store.clear(manifest, {file.sha256 for version, file in uses if version != manifest.version})
+        needed = {file.sha256 for version, file in uses if version != manifest.version}
+        with self._core.promotion.one_origin(deleting=True):
+            await store.clear(manifest, needed)
 
     def is_away(self, store: Origin) -> bool:
         return store.is_away if isinstance(store, MirrorStore) else self._core.origin_probe.has_failed

@@ -11,7 +11,16 @@ from msgspec.structs import replace
 
 from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
-from weightline.policy.scheduler import deletions, machines, membership, retention, roles, teams, versions
+from weightline.policy.scheduler import (
+    deletions,
+    imports,
+    machines,
+    membership,
+    retention,
+    roles,
+    teams,
+    versions,
+)
 from weightline.policy.scheduler.anywhere import Anywhere
 from weightline.policy.scheduler.attachments import Attachments
 from weightline.policy.scheduler.cache import SchedulerCache
@@ -325,6 +334,8 @@ class Scheduler:
                 self._rulings.consent(command)
             case commands.HearRulings():
                 self._rulings.hear(command)
+            case commands.MarkImport() | commands.EndMarks() | commands.BeginRound():
+                imports.apply(cache, command)
             case commands.SetRetention():
                 retention.set_rule(cache, command)
             case commands.SetTeam():

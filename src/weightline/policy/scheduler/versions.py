@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from weightline.policy.imports import is_unmarked, round_of
 from weightline.policy.needs import BARS_PURGING, BARS_RETIRING, Use, needs_for, unheard_machine
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
@@ -16,6 +17,7 @@ from weightline.records.commands import (
     SaveVersion,
     WarmVersion,
 )
+from weightline.records.imports import ImportMark
 from weightline.records.mirrors import Mirror
 from weightline.records.names import version_of
 from weightline.records.parts import part_names
@@ -45,6 +47,9 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
             version = _republished(cache, version, command.republished_at, is_first=True)
         ruling = cache.state.rulings.get(version.name) or Ruling(version.name)
         purged = command.purged or ruling.purged
+        is_own = cache.site and cache.site.name == command.claimant.site
+        if (present := round_of(cache.state)) and not (is_own or version.name in cache.state.import_marks):
+            cache.write(ImportMark(version.name, ended_in=present.era))
         cache.write(replace(version, retired=command.retired or ruling.binding or purged, purged=purged))
         _archive(cache, cache.version(version.name))
     elif not saved.has_bytes_of(manifest):
@@ -221,10 +226,18 @@ def refuse_under_consent(cache: SchedulerCache, spec: StartSpec, only_by_rule: b
     """An operator may retire a version that has starts, but a rule may not."""
     if cache.state.deleted_deployments.awaits_facts:
         raise WeightlineError.of(AWAITING_FACTS)
+    for name in map(version_of, spec.versions):
+        if is_unmarked(cache.state, name) and not cache.retirement(spec):
+            message = f"this site has yet to record that it uses {name}; retry in a moment"
+            raise WeightlineError(Code.OVERLOADED, message, "import_failed")
     for consent in cache.state.consents.values():
         if (consent.by_rule or not only_by_rule) and consent.version in map(version_of, spec.versions):
-            message = f"the sites are deciding whether to retire {consent.version}; retry in a moment"
-            raise WeightlineError(Code.OVERLOADED, message, "being_retired")
+            raise WeightlineError.of(being_retired(consent.version))
+
+
+def being_retired(name: str) -> Reason:
+    message = f"the sites are deciding whether to retire {name}; retry in a moment"
+    return Reason(Code.OVERLOADED, message, "being_retired")
 
 
 def require_retired(version: Version) -> None:

@@ -27,14 +27,14 @@ class Account(Data):
 def informed(rule: Retention, sites: Mapping[str, Site], accounts: Mapping[str, Account]) -> Retention:
     """The rule, sparing all of today's tags for each upheaval that is news to it.
 
-    It stays as it is unless every trusted site has said which tags there are.
+    Unless every trusted site has said which tags there are, it notes only the sites that have lost nothing.
     """
     trusted = {name for name, site in _members(sites).items() if not (site and site.guest)}
-    if not accounts.keys() >= trusted or any(each.is_recovering for each in accounts.values()):
-        return rule
-    latest = max(each.latest.get(rule.name, 0.0) for each in accounts.values())
     known = {each.subject for each in rule.upheavals}
     foundings = restores(sites, {name: each for name, each in accounts.items() if not each.has_lost_writes})
+    if not accounts.keys() >= trusted or any(each.is_recovering for each in accounts.values()):
+        return rule.noting(each for each in foundings if each.subject not in known)
+    latest = max(each.latest.get(rule.name, 0.0) for each in accounts.values())
 
     def is_harmless(each: Upheaval) -> bool:
         if each.kind == "join":

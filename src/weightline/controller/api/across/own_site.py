@@ -73,7 +73,7 @@ class OwnSite:
 
     async def offer(self, spec: StartSpec) -> Offer:
         try:
-            await self.core.names.make_known(spec.versions)
+            await self.core.names.make_usable(spec.versions)
         except WeightlineError as error:
             return Offer(self.name, reason=error.reason)
         return self.core.offer(self.name, spec)

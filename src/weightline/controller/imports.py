@@ -1,0 +1,258 @@
+"""Marks each version in a store before this site uses it, so that the others can go on while it is away.
+
+A mark goes to the origin. While that does not answer it goes to a mirror, or another site lends its own.
+Marks end when a new round begins. journal/absent-sites.md has the argument.
+"""
+
+import asyncio
+import logging
+from asyncio.staggered import staggered_race
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from typing import TYPE_CHECKING
+
+from weightline.common.waiting import within
+from weightline.controller.mirrors import MIRRORS
+from weightline.origin.bucket import Gone
+from weightline.origin.imports import Had, Ledger
+from weightline.origin.store import Origin
+from weightline.origin.tasks import in_parallel
+from weightline.policy.imports import idle_times, is_unmarked, may_end, round_of
+from weightline.policy.scheduler.rulings import CONSENT_S
+from weightline.policy.scheduler.versions import being_retired
+from weightline.policy.sites.quorum import seat_of
+from weightline.records.base import Data
+from weightline.records.commands import BeginRound, EndMarks, MarkImport
+from weightline.records.imports import ImportRound
+from weightline.records.levels import IMPORTS_LEVEL, require_format
+from weightline.records.names import version_of
+from weightline.records.reasons import Code, WeightlineError
+from weightline.records.rulings import MOST_RULINGS, Ruling
+from weightline.records.sites import Site
+from weightline.sites.calls import Call
+from weightline.sites.names import ORIGIN_ALONE_S, WAIT_S, ruled_by_others
+from weightline.sites.peers import nearest_trusted
+
+if TYPE_CHECKING:
+    from weightline.controller.core import Core
+
+ROUND_S = 6 * 3600.0
+TICK_S, RETRY_S = 0.5, 3.0
+LOOK_S = CONSENT_S
+"""A bar that two looks find without a ruling is of a retirement that was given up."""
+
+
+class Wanted(Data):
+    version: str
+    round: int
+    may_borrow: bool
+
+
+MARK_FOR = Call[Wanted, bool | Ruling]("mark_import", Wanted, bool | Ruling)  # type: ignore[arg-type]
+
+log = logging.getLogger(__name__)
+
+
+class Imports:
+    def __init__(self, core: "Core") -> None:
+        self._core, self._state, self._sites = core, core.catalog.state, core.sites
+        self._marking: dict[str, asyncio.Task[WeightlineError | None]] = {}
+        self._bars: set[str] = set()
+        self._sites.serve(MARK_FOR, self._mark_for)
+
+    @property
+    def seat(self) -> str:
+        """Empty unless this is a trusted site of a fleet, with every controller upgraded."""
+        core, me = self._core, self._sites.me
+        is_able = core.names.are_shared and core.catalog.format >= IMPORTS_LEVEL
+        return seat_of(me) if me and is_able and not me.guest else ""
+
+    @property
+    def scope(self) -> tuple[str, ...]:
+        """A lost store or a removed site takes marks and loans with it, so rounds from before are void."""
+        removed = (s for s in self._state.sites.values() if not s.guest and (s.removed or s.tenure))
+        seats = (f"{site.name} {site.tenure - (not site.removed)}" for site in removed)
+        return tuple(sorted((*(store.hashed_as for store in self._core.origin.every), *seats)))
+
+    @property
+    def awaits_first_round(self) -> bool:
+        """No bar can be meant for it yet, and the site that told it of the rulings may have missed some."""
+        return bool(self.seat) and not (round_of(self._state) or self._has_older_peer())
+
+    def borrowers(self, version: str) -> frozenset[str] | None:
+        """The sites that use it on this one's mark. None if a restore may have lost some."""
+        catalog, present = self._core.catalog, round_of(self._state)
+        if (
+            catalog.has_lost_writes
+            and self.seat
+            and not (present and present.generation == catalog.generation)
+        ):
+            return None
+        return frozenset(mark.lent if (mark := self._state.import_marks.get(version)) else ())
+
+    def begin(self, name: str) -> None:
+        """Call it beside an import, which then hides its round trip."""
+        state, version = self._state, self._state.versions.get(name)
+        is_usable = not (version.retired or version.barred) if version else name not in state.rulings
+        is_due = (version or name in state.taken) and is_usable and is_unmarked(state, name)
+        if is_due and self.seat and name not in self._marking:
+            self._marking[name] = asyncio.create_task(self._try_to_mark(name))
+
+    async def mark(self, versions: Iterable[str]) -> None:
+        """Returns once this site may use those of them that it knows, or knows them to be retired."""
+        names = [name for name in map(version_of, versions) if name in self._state.versions]
+        for is_last in (False, True):  # An earlier try may be old, or a new round may have begun.
+            for name in names:
+                self.begin(name)
+            if tasks := [self._marking[name] for name in names if name in self._marking]:
+                with suppress(TimeoutError):
+                    errors = await within(asyncio.shield(asyncio.gather(*tasks)), WAIT_S / 2)
+                    if is_last and (error := next(filter(None, errors), None)):
+                        raise error
+
+    async def _try_to_mark(self, name: str) -> WeightlineError | None:
+        core, sites = self._core, self._sites
+        try:
+            if not (present := round_of(self._state)):
+                return None
+            taken = self._state.taken.get(name)
+            peers = [*filter(sites.is_reachable, nearest_trusted(sites))]
+            peers.sort(key=lambda site: not (sites.holds(site, name) or (taken and taken.site == site)))
+            mirrors = (m for m in core.origin.mirrors if m.hashed_as in present.scope and not m.is_away)
+            wanted = Wanted(name, present.number, present.generation == core.catalog.generation)
+            tries = [
+                partial(Ledger(s, present.name).mark, present.number, name) for s in (core.origin, *mirrors)
+            ]
+            tries += [partial(sites.ask, peer, MARK_FOR, wanted, WAIT_S) for peer in peers]
+            verdict, _, _ = await staggered_race(tries, ORIGIN_ALONE_S)
+            if verdict is None:
+                message = f"{name} is new to this site, and no store or site that has it can record that"
+                return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "import_failed")
+            if isinstance(verdict, Ruling):
+                await core.names.hearsay.record_rulings([verdict])
+            elif verdict:
+                await core.submit(MarkImport(name, present.number))
+            return None if verdict else WeightlineError.of(being_retired(name))
+        except WeightlineError as error:
+            return error
+        finally:
+            del self._marking[name]
+
+    async def _mark_for(self, sender: Site, wanted: Wanted) -> bool | Ruling:
+        core, state, name = self._core, self._state, wanted.version
+        await core.barrier()
+        if (ruling := state.rulings.get(name)) and ruling.binding:
+            return ruling
+        if wanted.may_borrow and name in state.versions and not is_unmarked(state, name):
+            require_format(core.catalog.format, IMPORTS_LEVEL, "marks of imports")
+            await core.submit(MarkImport(name, wanted.round, sender.name))
+            return True
+        with at_the_stores():
+            return await Ledger(core.origin, seat_of(sender)).mark(wanted.round, name)
+
+    async def run(self) -> None:
+        core, catalog, looked_at = self._core, self._core.catalog, 0.0
+        while True:
+            await asyncio.sleep(TICK_S)
+            if not (self._sites.home.leads and self.seat) or catalog.recovering:
+                continue
+            try:
+                present = round_of(self._state)
+                if present is None and self._has_older_peer():
+                    continue
+                if not (present and (present.generation, present.scope) == (catalog.generation, self.scope)):
+                    await self._begin_round()
+                elif core.monotonic() > looked_at + LOOK_S:
+                    looked_at = core.monotonic()
+                    # A copy may have come by warming, and must start even in a cut.
+                    for copy in (*self._state.holders, *self._state.delta_holders):
+                        self.begin(version_of(copy))
+                    if core.now() > present.began_at + ROUND_S or not await self._is_sound(present):
+                        await self._begin_round()
+            except Exception as error:  # Nothing that a store answers may stop the controller.
+                log.info("cannot record this site's imports yet: %r", error)
+                await asyncio.sleep(RETRY_S)
+
+    def _has_older_peer(self) -> bool:
+        """One of release 0.8.0 could not lend its mark, so its copies would be of no use without a store."""
+        peers = filter(self._sites.is_reachable, nearest_trusted(self._sites))
+        return any(self._sites.summary(peer, MIRRORS) is None for peer in peers)
+
+    async def _is_sound(self, present: ImportRound) -> bool:
+        ledgers = [Ledger(store, present.name) for store in self._core.origin.every]
+        rounds = await in_parallel(Ledger.rounds, ledgers)
+        before, self._bars = (
+            self._bars,
+            set[str]().union(*await in_parallel(Ledger.unexplained_bars, ledgers)),
+        )
+        return all(each.latest == each.whole == present.number for each in rounds) and not before & self._bars
+
+    async def end_round(self, stores: list[Origin]) -> int:
+        """From then on no site goes on without this one, which knows all that they have done without it.
+
+        Returns the number of the next round. Each side writes before it reads: see `Absentees.excuse`.
+        """
+        core, ledgers = self._core, [Ledger(store, self.seat) for store in stores]
+        known = [each.latest for each in await in_parallel(Ledger.rounds, ledgers)]
+        number = 1 + max(core.recovery.facts.import_round, *known)
+        if not all(await in_parallel(lambda ledger: ledger.open(number), ledgers)):
+            raise WeightlineError(Code.CATALOG_UNAVAILABLE, "another round has begun meanwhile")
+        if set[str]().union(*await in_parallel(Ledger.unexplained_bars, ledgers)) - self._bars:
+            await asyncio.sleep(CONSENT_S)
+        rulings = [each for some in await in_parallel(Ledger.rulings, ledgers) for each in some]
+        if not all(known):  # It is new to the fleet, or a store is new or has lost its bars.
+            lists = (await core.recovery.lists_at_origin()).values()
+            rulings += [each for _, each in ruled_by_others(self._sites, lists) if each.binding]
+        await core.names.hearsay.record_rulings(rulings)
+        return number
+
+    async def precede_recovery(self) -> None:
+        """A restored catalog may have marks that have ended since, and so lack those versions' rulings."""
+        if self.seat and self._core.catalog.recovering and self._core.recovery.facts.import_round:
+            with at_the_stores():
+                await self.end_round([self._core.origin])
+
+    async def _begin_round(self) -> None:
+        core, state, stores = self._core, self._state, self._core.origin.every
+        await core.barrier()
+        await core.await_fleet()  # A restored catalog learns what runs only from its machines.
+        seat, scope, generation, present = self.seat, self.scope, core.catalog.generation, round_of(state)
+        others = {
+            name: Ledger(core.origin, seat_of(state.sites[name])) for name in nearest_trusted(self._sites)
+        }
+        was_set_back = present and (await Ledger(core.origin, seat).rounds()).latest < present.number
+        if was_set_back or self.borrowers("") is None:
+
+            async def void(ledger: Ledger) -> None:
+                await ledger.open((await ledger.rounds()).latest + 1)
+
+            # Their marks or loans may be lost, so each counts as having all until it has said what it has.
+            await in_parallel(void, others.values())
+        number = await self.end_round(stores)
+        lent = {site for mark in state.import_marks.values() for site in mark.lent}
+        rounds = {
+            site: (await others[site].rounds()).whole if site in others else 2**62 for site in sorted(lent)
+        }
+        due = may_end(state, core.now())
+        for first in range(0, len(due), MOST_RULINGS):
+            await core.submit(EndMarks(tuple(due[first : first + MOST_RULINGS]), rounds))
+        await core.submit(BeginRound(ImportRound(seat, generation, number, scope, core.now())))
+        idle = idle_times(state, core.now())
+        idle |= {name: 0.0 for name in idle if not is_unmarked(state, name)}
+        had = Had(scope, frozenset(core.recovery.saver_ids()), idle)
+        if core.catalog.generation == generation:
+            await core.recovery.secure()
+            ledgers = [Ledger(store, seat) for store in stores]
+            await in_parallel(lambda ledger: ledger.complete(number, had), ledgers)
+            await in_parallel(lambda ledger: ledger.delete_before(number), ledgers)
+
+
+@contextmanager
+def at_the_stores() -> Iterator[None]:
+    try:
+        yield
+    except (Gone, ValueError) as error:
+        raise WeightlineError(
+            Code.ORIGIN_UNAVAILABLE, f"cannot read a record of imports: {error!r}"
+        ) from None

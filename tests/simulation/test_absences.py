@@ -1,0 +1,38 @@
+"""Sites retire and purge while others are away, and the simulation notices a wrong protocol."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tests.support.simulation.absence_stories import STORIES
+from tests.support.simulation.running import run
+
+LOOKING_WITHOUT_A_BAR = """
+from weightline.origin.imports import BAR, MARK, Ledger
+settle = Ledger.settle
+async def only_look(self, number, version, wanted):
+    if wanted == BAR:
+        return await self.peek(number, version) != MARK
+    return await settle(self, number, version, wanted)
+Ledger.settle = only_look
+"""
+
+
+def test_nothing_in_use_goes_and_nothing_retired_is_taken_up():
+    counts, failures = run("--absences", "--seeds", 1)
+    assert "failures" not in counts, failures
+    assert all(counts[each] for each in ("purged past a site", "won a race", "lost a race"))
+
+
+def test_the_judge_notices_a_purger_that_only_reads_the_marks():
+    runs = (run("--absences", "--first", n, "--seeds", 1, before=LOOKING_WITHOUT_A_BAR) for n in range(8))
+    assert any("AssertionError: a version in use is retired" in failures for _, failures in runs)
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_the_story_ends_well(story):
+    """In a process of its own, since killed nodes leave suspended coroutines behind."""
+    program = f"from tests.support.simulation.absence_stories import tell; tell({story!r})"
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr[:6000]

@@ -1,0 +1,291 @@
+"""Single orders in which a site is away during a retirement. The judge is that of `absences.py`."""
+
+import asyncio
+import tempfile
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+
+from tests.support.simulation.absences import IDLE_S, QUIET_S, Absences
+from tests.support.simulation.world import play
+from weightline.controller import imports
+from weightline.controller.api import retention, versions
+from weightline.origin import layout
+from weightline.records.reasons import WeightlineError
+from weightline.records.retention import USE_GRAIN_S
+
+Story = Callable[[Absences], Awaitable[None]]
+STORIES: dict[str, Story] = {}
+
+
+def story(told: Story) -> Story:
+    STORIES[told.__name__] = told
+    return told
+
+
+def tell(name: str) -> None:
+    class World(Absences):
+        async def run(self) -> None:
+            await self.open()
+            imports.ROUND_S = 1e6
+            await STORIES[name](self)
+
+    with tempfile.TemporaryDirectory(prefix="weightline-story-") as folder:
+        play(World(0, Path(folder)), name)
+
+
+async def _age(world: Absences) -> None:
+    """Every site begins rounds for long enough to end the marks of what it does not use."""
+    with patch.multiple(imports, ROUND_S=1.0, LOOK_S=2.0):
+        await asyncio.sleep(IDLE_S + USE_GRAIN_S + 4)
+    await asyncio.sleep(1)
+
+
+@story
+async def an_absent_site_blocks_only_what_it_has(w: Absences) -> None:
+    used, unused = await w.publish_one(), await w.publish_one()
+    await w.deploy(w.e, used)
+    await w.away(w.e, keeps_origin=True)
+    await w.stays(used, "site e has imported it")
+    await w.goes(unused)
+    await w.refuses(w.e, unused)
+
+
+@story
+async def a_retirement_outlasts_the_round_of_its_bar(w: Absences) -> None:
+    name = await w.publish_one()
+    await w.away(w.e, keeps_origin=True)
+    await w.retire(w.b, name)
+    await _age(w)
+    await w.refuses(w.e, name)
+    assert not any("/e/0/marks/" in key for key in w.store.objects), "marks grow without bound"
+
+
+@story
+async def a_mark_ends_with_its_use_and_a_restore_does_not_revive_it(w: Absences) -> None:
+    name, kept = await w.publish_one(), await w.publish_one()
+    for each in (name, kept):
+        await w.deploy(w.e, each)
+    await w.undeploy(w.e, name)
+    backup = await w.e.back_up()
+    await _age(w)
+    await w.away(w.e, keeps_origin=True)
+    await w.stays(kept, "site e has imported it")
+    await w.retire(w.b, name)
+    w.cut_from_stores(w.e)
+    await w.e.restore(backup)
+    await w.refuses(w.e, name)
+    w.fleet.heal()
+    w.fleet.cut("e", origin=False)
+    await w._until(lambda: not w.e.is_whole and "no recovery")
+    await w.refuses(w.e, name)
+
+
+@story
+async def a_version_is_marked_again_before_its_next_use(w: Absences) -> None:
+    await w.deploy(w.e, name := await w.publish_one())
+    await w.undeploy(w.e, name)
+    await _age(w)
+    await w.deploy(w.e, name)
+    await w.away(w.e)
+    await w.stays(name, "site e has imported it")
+
+
+@story
+async def a_mark_outlasts_a_restore_from_before_it(w: Absences) -> None:
+    name, backup = await w.publish_one(), await w.e.back_up()
+    await w.deploy(w.e, name)
+    await asyncio.sleep(1)
+    await w.restore(w.e, backup)
+    await asyncio.sleep(QUIET_S)
+    await w.away(w.e)
+    await w.stays(name, "site e has imported it")
+
+
+async def _borrow(w: Absences) -> str:
+    """The site `e` reaches no store, and only the saver."""
+    name = await w.publish_one()
+    w.fleet.cut("e")
+    w.network.severed_sites -= {("a", "e"), ("e", "a")}
+    await asyncio.sleep(QUIET_S)
+    await w.deploy(w.e, name)
+    await w.away(w.e)
+    return name
+
+
+@story
+async def a_site_with_no_store_borrows_a_mark(w: Absences) -> None:
+    await w.stays(await _borrow(w))
+    await w.goes(await w.publish_one())
+
+
+@story
+async def a_loan_outlasts_the_lenders_restore(w: Absences) -> None:
+    backup = await w.a.back_up()
+    name = await _borrow(w)
+    await w.restore(w.a, backup)
+    await asyncio.sleep(QUIET_S)
+    await w.stays(name)
+
+
+@story
+async def a_loan_outlasts_the_lenders_removal(w: Absences) -> None:
+    name = await _borrow(w)
+    await w.fleet.remove("a", by="b")
+    await asyncio.sleep(QUIET_S)
+    await w.stays(name)
+
+
+@story
+async def a_lender_keeps_its_mark_until_the_borrower_has_its_own(w: Absences) -> None:
+    await w.deploy(w.d, name := await w.publish_one())
+    w.isolate(w.d, w.e)
+    await asyncio.sleep(QUIET_S)
+    await w.deploy(w.e, name)
+    await w.undeploy(w.d, name)
+    w.fleet.heal()
+    w.fleet.cut("e")
+    await _age(w)
+    await w.away(w.d)
+    await w.stays(name, "has imported it")
+    w.fleet.heal()
+    await asyncio.sleep(QUIET_S)
+    await w.undeploy(w.e, name)
+    await _age(w)
+    w.isolate(w.d, w.e)
+    await asyncio.sleep(QUIET_S)
+    await w.goes(name)
+
+
+@story
+async def a_site_that_reaches_only_a_mirror_marks_there(w: Absences) -> None:
+    await w._add_mirror(w.a)
+    used, retired = await w.publish_one(), await w.publish_one()
+    await asyncio.sleep(QUIET_S)
+    w.mirror.is_cut_off = lambda: False
+    await w.away(w.e)
+    await w.retire(w.b, retired)
+    await w.refuses(w.e, retired)
+    await w.deploy(w.e, used)
+    await w.stays(used, "site e has imported it")
+
+
+@story
+async def a_promotion_loses_no_mark(w: Absences) -> None:
+    await w._add_mirror(w.a)
+    used, unused = await w.publish_one(), await w.publish_one()
+    await asyncio.sleep(QUIET_S)
+    await w.deploy(w.e, used)
+    await w.away(w.e)
+    await w.promote()
+    await w.stays(used)
+    w.fleet.heal()
+    await asyncio.sleep(2 * QUIET_S)
+    await w.away(w.e)
+    await w.stays(used, "site e has imported it")
+    await w.goes(unused)
+
+
+@story
+async def an_origin_that_has_lost_the_marks_excuses_nobody(w: Absences) -> None:
+    await w.deploy(w.e, name := await w.publish_one())
+    await w.away(w.e)
+    for key in [key for key in w.store.objects if key.startswith(layout.IMPORTS)]:
+        del w.store.objects[key]
+    await w.stays(name, "has yet to record its imports")
+
+
+@story
+async def a_site_that_an_absent_one_has_let_in_counts(w: Absences) -> None:
+    used, retired = await w.publish_one(), await w.publish_one()
+    await w.away(w.e, keeps_origin=True)
+    await w.retire(w.b, retired)
+    w.network.severed_sites |= {way for name in "abcd" for way in ((name, "f"), ("f", name))}
+    late = await w.fleet.add("f", machines=0, invited_by="e")
+    await w.refuses(late, retired)
+    await w.deploy(late, used)
+    await w.stays(used, "f has joined")
+
+
+@story
+async def a_bar_of_a_retirement_that_was_given_up_ends(w: Absences) -> None:
+    name = await w.publish_one()
+    await w.away(w.e, keeps_origin=True)
+    await w.b.call(lambda api: api.core.absentees.excuse(["e"], name, None))
+    with pytest.raises(WeightlineError, match="deciding whether to retire"):
+        await w.deploy(w.e, name)
+    await asyncio.sleep(2 * imports.LOOK_S + 3)
+    await w.deploy(w.e, name)
+
+
+@story
+async def a_rule_takes_all_that_the_absent_sites_have_not_imported(w: Absences) -> None:
+    names = [await w.publish_one() for _ in range(6)]
+    await w.deploy(w.d, names[0])
+    await w.deploy(w.e, names[2])
+    w.isolate(w.d, w.e)
+    await asyncio.sleep(QUIET_S)
+    await w.retain(w.b, 2)
+    await w.b.call(lambda api: api.core.names.make_known(names))
+    await asyncio.sleep(2 * QUIET_S)
+    assert list(filter(w.has_files, names)) == [names[0], names[2], *names[-2:]]
+    view = await w.b.call(lambda api: retention.apply_retention(api, "m"))
+    assert not view.problem and "site e" in view.spared[names[2]]
+    w.fleet.heal()
+    w.fleet.cut("c")
+    await asyncio.sleep(QUIET_S)
+    await w.undeploy(w.e, names[2])
+    await w._until(lambda: w.has_files(names[2]) and "a rule waits for all sites at once")
+
+
+async def _withdrawn_apart(w: Absences, change: Callable[[str], Awaitable[object]]) -> None:
+    """The saver applies the rule. `change` is given the newest tag."""
+    await w.retain(w.a, 1)
+    old = await w.publish_one()
+    await w.deploy(w.a, old)
+    new = await w.publish_one()
+    await w.away(w.e, keeps_origin=True)
+    await change(new)
+    await w.undeploy(w.a, old)
+    await asyncio.sleep(2 * QUIET_S)
+    assert w.has_files(old), "a rule takes too much"
+
+
+@story
+async def a_rule_that_an_absent_site_has_withdrawn_takes_nothing(w: Absences) -> None:
+    await _withdrawn_apart(w, lambda _: w.e.call(lambda api: retention.delete_retention(api, "m", None)))
+
+
+@story
+async def a_tag_that_an_absent_site_has_retired_displaces_none(w: Absences) -> None:
+    force = versions.ForceQuery(True)
+    await _withdrawn_apart(
+        w, lambda new: w.e.call(lambda api: versions.retire_version(api, new, force, None))
+    )
+
+
+@story
+async def a_rule_spares_what_an_absent_site_has_used_lately(w: Absences) -> None:
+    used, unused = await w.publish_one(), await w.publish_one()
+    await w.publish_one()
+    await asyncio.sleep(30)
+    await w.deploy(w.e, used)
+    await w.undeploy(w.e, used)
+    await _age(w)
+    await w.away(w.e)
+    await w.retain(w.a, 1, used_within_s=45)
+    await asyncio.sleep(QUIET_S)
+    assert w.has_files(used) and not w.has_files(unused)
+
+
+@story
+async def a_mark_puts_no_round_trip_before_a_first_use(w: Absences) -> None:
+    names, took_s = [await w.publish_one() for _ in range(5)], []
+    w.store.delay_s = lambda: 0.6
+    for name in names:
+        began = w.now()
+        await w.deploy(w.e, name)
+        took_s.append(w.now() - began)
+    assert all(0.6 < each < 1.2 for each in took_s), took_s
