@@ -213,11 +213,22 @@ class Agent:
         )
 
     def _emit(self, event: events.Event) -> None:
-        """Events that arise while others are handled wait their turn."""
+        """Events that arise while others are handled wait their turn.
+
+        Routine ones share a step with all that this turn of the event loop brings, which is more under load.
+        """
         self._events.append(event)
         self._idle_until = 0.0
-        if not self._handling:
-            self._steps.soon() if isinstance(event, ROUTINE) else self._steps.now()
+        if self._handling:
+            return
+        if not isinstance(event, ROUTINE):
+            self._steps.now()
+        elif len(self._events) == 1:
+            asyncio.get_running_loop().call_soon(self._step_if_due)
+
+    def _step_if_due(self) -> None:
+        if self._events and not self._handling:
+            self._steps.soon()
 
     def _step(self) -> None:
         with self._deciding() as now:

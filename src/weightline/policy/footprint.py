@@ -136,4 +136,7 @@ def in_blocks(size: int, unit: int = BLOCK_BYTES) -> int:
 
 
 def total_of(rooms: Iterable[Room]) -> Room:
-    return Room(*map(sum, zip(*rooms, strict=True)))
+    size = inodes = 0
+    for room in rooms:
+        size, inodes = size + room.bytes, inodes + room.inodes
+    return Room(size, inodes)

@@ -45,12 +45,12 @@ class Mover:
         return job
 
     def collect(self, most_bytes: int) -> Received:
-        """Waits at most KEEPALIVE_S for a run to be stored. Raises OSError for this machine's disk."""
-        began_at = time.monotonic()
-        counts = self._crew.wait(min(self.run[0], most_bytes), self.run[1], KEEPALIVE_S)
+        """Waits a short while for a run to be stored. Raises OSError for this machine's disk."""
+        began_at, longest_s = time.monotonic(), max(KEEPALIVE_S, self.run[1] + RUN_S)
+        counts = self._crew.wait(min(self.run[0], most_bytes), self.run[1], longest_s)
         tally = Received(
-            # Any more than KEEPALIVE_S was this machine's own pause.
-            waited_s=max(min(time.monotonic() - began_at, KEEPALIVE_S) - counts.own_s, 0.0),
+            # Any more than that was this machine's own pause.
+            waited_s=max(min(time.monotonic() - began_at, longest_s) - counts.own_s, 0.0),
             starved_s=counts.starved_s,
             busy_s=counts.busy_s,
             disk_s=counts.disk_s,

@@ -1,5 +1,6 @@
 """Reading a stripe from another agent."""
 
+import math
 import threading
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -24,6 +25,11 @@ SLOW_RUN_S = 0.2
 
 Peers get each chunk at once all the same. See journal/fewer-wake-ups.md.
 """
+LONGEST_RUN_S, RUNS_IN_FETCH = 0.4, 100
+"""The disk may end one run late, so only a long fetch has longer ones.
+
+It also needs a cap, since windows that share an uncapped link are set after each run.
+"""
 FAR_CHUNKS = 10
 """For the queues at sites' links. It is the same for all stripes, so they share those evenly."""
 ROUND_TRIPS_IN_WINDOW = 3
@@ -47,6 +53,8 @@ class PeerSource:
         self._stripe = stripe
         self._context = context
         self._run_bytes = self._chunk_bytes = 0
+        least_s = sum(copy.stripes.lacking_bytes) / (context.config.link_bytes_per_s or math.inf)
+        self._slow_run_s = min(max(least_s / RUNS_IN_FETCH, SLOW_RUN_S), LONGEST_RUN_S)
         self._connect = partial(PeerConnection, context, peer, copy.version, timeout_s, cancelled)
         self._width = 1
         self._connections: list[PeerConnection] = []
@@ -59,11 +67,11 @@ class PeerSource:
         self._run_bytes = self._context.inbound.run_bytes(bytes_per_s)
         # Runs shorten towards the end, since other stripes can help only with what has not been asked for.
         last_bytes = self._copy.stripes.lacking_bytes[self._stripe] // (2 * RUNS_IN_WINDOW)
-        slow_bytes = min(int(bytes_per_s * SLOW_RUN_S), WINDOW_CHUNK_BYTES, last_bytes)
+        slow_bytes = min(int(bytes_per_s * self._slow_run_s), WINDOW_CHUNK_BYTES, last_bytes)
         # Between sites the window also bounds the queues, so it must not grow.
         round_trip_s = self._connections[0].stream.round_trip_s
         is_slow = slow_bytes > self._run_bytes and not round_trip_s
-        self.mover.run = (slow_bytes, SLOW_RUN_S) if is_slow else (self._run_bytes, RUN_S)
+        self.mover.run = (slow_bytes, self._slow_run_s) if is_slow else (self._run_bytes, RUN_S)
         least_run_bytes = max(self.mover.run[0], (self._width - 1) * self._chunk_bytes)
         near_bytes = min(max(bytes_per_s * WINDOW_S, RUNS_IN_WINDOW * least_run_bytes), MAX_WINDOW_BYTES)
         if round_trip_s:

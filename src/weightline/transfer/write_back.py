@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import threading
 import time
 from collections import deque
 from collections.abc import Iterable
@@ -22,6 +23,8 @@ GATHER_S = 0.03
 """A pause gathers no more work than this. A disk that is only as fast as the link never makes that up."""
 TURN_S = 0.25
 """A thread begins no further range after this long, so that fetches share it."""
+STAY_S = 0.5
+"""A thread that a slow disk keeps busy waits so long for more work, unless threads are scarce."""
 WINDOW_S = 0.1
 """The disk is given this much work at a time. More would only delay other writers, and the fetch's end."""
 WINDOW_BYTES = (MIB, 128 * MIB)
@@ -53,10 +56,12 @@ class WriteBack:
         self._stopping, self._news = asyncio.Event(), asyncio.Event()
         self._idle_loop: asyncio.AbstractEventLoop | None = None
         """Set while `run` waits for work."""
+        self._roused, self._rested_at = threading.Event(), time.monotonic()
 
     def add(self, ranges: Iterable[Range]) -> None:
         """Any thread may call it."""
         self.pending += ranges
+        self._roused.set()
         if loop := self._idle_loop:
             with suppress(RuntimeError):  # The loop has closed.
                 loop.call_soon_threadsafe(self._news.set)
@@ -65,21 +70,22 @@ class WriteBack:
         """`run` returns after the system call under way, and leaves the rest to the store's flush."""
         self._stopping.set()
         self._news.set()
+        self._roused.set()
 
     async def run(self) -> None:
         """Writes chunks back until `stop`.
 
         Raises OSError if the disk fails, since a later fsync might not report that error again.
         """
-        pause_s, longest_s, rested_at = PAUSE_S[0], GATHER_S, time.monotonic()
+        pause_s, longest_s = PAUSE_S[0], GATHER_S
         while not self._stopping.is_set():
             before = self.written_bytes
             if self.pending and await self._take_turn():
                 continue
             if self.busy_since is not None:
                 now = time.monotonic()
-                longest_s = GATHER_S * (now - rested_at) / max(now - self.busy_since, 1e-6)
-                self.busy_since, rested_at = None, now
+                longest_s = GATHER_S * (now - self._rested_at) / max(now - self.busy_since, 1e-6)
+                self.busy_since, self._rested_at = None, now
             pause_s *= 2 if self.written_bytes - before < GATHER_BYTES else 0.5
             pause_s = min(max(pause_s, PAUSE_S[0]), PAUSE_S[1], longest_s)
             await self._rest(pause_s)
@@ -105,12 +111,23 @@ class WriteBack:
             return False
         try:
             async with self._threads:
-                return await in_thread("write-back", self._write)
+                return await in_thread("write-back", self._write_while_behind)
         except OSError as error:
             if not is_shortage(error):
                 raise
         await asyncio.sleep(RETRY_S)
         return False
+
+    def _write_while_behind(self) -> bool:
+        """No pause is due meanwhile, so the event loop need not be woken."""
+        while (is_behind := self._write()) and not self._threads.locked():
+            self._roused.clear()
+            if not (self.pending or self._stopping.is_set()):
+                self.busy_since, self._rested_at = None, time.monotonic()
+                if not self._roused.wait(STAY_S):
+                    break
+                self.busy_since = time.monotonic()
+        return is_behind
 
     def _write(self) -> bool:
         """Writes pending ranges back, with about `_window_bytes` in flight at a time.

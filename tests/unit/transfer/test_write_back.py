@@ -8,6 +8,7 @@ from random import Random
 import pytest
 
 from tests.support.transfer.rig import until
+from weightline.transfer import write_back as module
 from weightline.transfer.write_back import GATHER_S, MAX_RANGE_BYTES, MIB, WriteBack
 
 
@@ -85,3 +86,19 @@ async def test_a_disk_that_is_as_fast_as_the_link_is_not_left_idle_with_work_wai
     write_back.stop()
     await running
     assert paused_by_then == {0}, "the first bytes waited, or later ones"
+
+
+async def test_a_slow_disk_keeps_its_thread_between_runs_until_the_fetch_ends(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    turns, in_thread = [], module.in_thread
+    monkeypatch.setattr(module, "in_thread", lambda *given: turns.append(1) or in_thread(*given))
+    monkeypatch.setattr(module, "STAY_S", 3600)
+    file, write_back = File(Random(0), MIB / (2 * GATHER_S)), WriteBack(asyncio.Semaphore(2))
+    running = asyncio.create_task(write_back.run())
+    for run in range(5):
+        write_back.add([(file, run * MIB, MIB)])
+        await until(lambda: write_back.written_bytes > run * MIB and write_back.busy_since is None)  # noqa: B023
+    write_back.stop()
+    await running
+    assert len(turns) == 1

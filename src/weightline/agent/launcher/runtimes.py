@@ -202,7 +202,9 @@ class Runtime(Config, kw_only=True):
     @property
     def params_in_scripts(self) -> set[str]:
         """The params that stand in the script of a command like `sh -c`, where their text would be code."""
-        params = re.compile("|".join(re.escape(f"{{{name}}}") for name in self.params) or "(?!)")
+        if not self.params:
+            return set()
+        params = re.compile("|".join(re.escape(f"{{{name}}}") for name in self.params))
         code = (word for command in self._commands() for word in code_in([*map(str, command)], params))
         return {name for word in code for name in PLACEHOLDER.findall(word)} & self.params.keys()
 

@@ -47,9 +47,10 @@ class HeldFile:
     resident: bool = False
     """Its pages have been proven under that mapping. From then on every check looks at the mapping."""
 
-    @property
-    def room(self) -> Room:
-        return file_room(self.entry, self.unit_bytes)
+    room: Room = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.room = file_room(self.entry, self.unit_bytes)
 
     @property
     def mappable(self) -> bool:
