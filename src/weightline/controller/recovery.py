@@ -372,14 +372,20 @@ class Recovery:
         """An emptied or promoted origin has only what a mirror had, until an open catalog has told it all."""
         if self._catalog.state.deleted_deployments.awaits_facts:
             listed = (await neighbours.read(self._origin.bucket))[neighbours.LISTED]
-            if any(self.epoch not in listed.get(each, ()) for each in await self._awaited_clusters()):
+            unlisted = {
+                each for each in await self._awaited_clusters() if self.epoch not in listed.get(each, ())
+            }
+            # A cluster of an earlier release has left no such word, but it had no mirror either.
+            if await self._copied_at(unlisted, stores):
                 return await self.what_may_return(stores)
         return ""
 
+    async def _copied_at(self, clusters: set[str], stores: list[Origin]) -> float:
+        return max(await in_parallel(lambda store: self._lists.at(store.bucket).copied_at(clusters), stores))
+
     async def what_may_return(self, stores: list[Origin]) -> str:
         """Nothing that is left can tell whether the mirrors were away while the lost catalog went on."""
-        clusters = {self._catalog.cluster, *self._catalog.predecessors} - {""}
-        at = max(await in_parallel(lambda store: self._lists.at(store.bucket).copied_at(clusters), stores))
+        at = await self._copied_at(await self._awaited_clusters(), stores)
         since = f"after {datetime.fromtimestamp(at, UTC):%Y-%m-%dT%H:%M:%SZ}" if at else "since the backup"
         return (
             f"the origin's records are lost and the catalog was lost too, so what was retired, purged or "
