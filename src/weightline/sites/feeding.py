@@ -3,12 +3,13 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from weightline.policy.sites import flows
 from weightline.policy.sites.desk import TAKING_OVER_S, TICK_S, Desk, as_recorded, planner_of
 from weightline.policy.sites.entrances import Entrances
+from weightline.policy.sites.origin_order import OriginNeeds
 from weightline.records.crossings import Feed, Need, Offer
 from weightline.records.names import delta_name, is_delta, version_of
 from weightline.records.reasons import WeightlineError
@@ -16,6 +17,7 @@ from weightline.records.sites import Site
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
 from weightline.sites.flows import FLOWS, Flows
+from weightline.sites.peers import nearest_trusted
 from weightline.sites.summaries import Topic
 
 Needs = dict[str, Need]
@@ -23,6 +25,7 @@ Feeds = dict[str, tuple[Feed, ...]]
 
 PLAN = Call("plan", Needs, Feeds, from_guests=True)
 OFFER = Topic("offer", Offer, for_guests=True)
+ORIGIN_NEEDS = Topic("origin_needs", OriginNeeds)
 REPORT_EVERY_S = 0.5
 PLANNER_TIMEOUT_S = TAKING_OVER_S + 2.0
 PASSED_OVER_S = 10.0
@@ -53,6 +56,8 @@ class Feeding:
         entrances.neighbours, entrances.on_need = self, self._news.set
         sites.serve(PLAN, self._plan_for)
         sites.publish(OFFER, entrances.offer)
+        sites.publish(ORIGIN_NEEDS, lambda: entrances.origin_needs)
+        entrances.origin_needs_elsewhere = self._origin_needs
         sites.publish(FLOWS, lambda: Flows(dict(+crossed.received), dict(+crossed.sent)))
 
     def own(self) -> Site | None:
@@ -79,6 +84,10 @@ class Feeding:
                         REPORT_EVERY_S / 2 if self._planners[1] or self._asked else None
                     ):
                         await self._news.wait()
+
+    def _origin_needs(self) -> Iterator[OriginNeeds]:
+        for site in filter(self._sites.is_reachable, nearest_trusted(self._sites)):
+            yield self._sites.summary(site, ORIGIN_NEEDS) or OriginNeeds()
 
     def _copies_with(self, version: str) -> list[str]:
         """A whole copy can feed a part."""

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from weightline.policy.fanout import Receiver
 from weightline.policy.fanout.stragglers import STARVED
 from weightline.policy.sites.leaves import outlet_for
+from weightline.policy.sites.origin_order import OriginNeeds
 from weightline.policy.sites.places import may_hold
 from weightline.policy.sites.trees import SiteTrees, stripes_among_sites
 from weightline.records.crossings import Feed, Need, Offer, Outlet
@@ -86,6 +87,8 @@ class Entrances:
         self.neighbours: Neighbours = _Alone()
         self.on_need: Callable[[], None] = lambda: None
         """Called when the site begins to fetch a version from outside."""
+        self.origin_needs = OriginNeeds()
+        self.origin_needs_elsewhere: Callable[[], Iterable[OriginNeeds]] = tuple
         self.gateways: dict[str, str] = {}
         """The addresses of those that answer."""
         self._link_bytes_per_s = link_bytes_per_s or math.inf
@@ -102,6 +105,11 @@ class Entrances:
     def own(self) -> Site:
         return self.neighbours.own() or _NOBODY
 
+    @property
+    def intake_bytes_per_s(self) -> float:
+        """As configured, since what a busy origin has given says nothing of the link."""
+        return min(self._wan_bytes_per_s or math.inf, self._link_bytes_per_s)
+
     def is_way_out(self, machine: str) -> bool:
         """Whether it is a gateway whose link may not carry a copy for its own site beside one for others."""
         has_both = 0 < 2 * self._wan_bytes_per_s <= self._link_bytes_per_s < math.inf
@@ -114,7 +122,7 @@ class Entrances:
 
     def begin_term(self) -> None:
         self.gateways, self._entrances, self._finished, self._changed = {}, {}, {}, {}
-        self._put_off, self._ways_out = set(), {}
+        self._put_off, self._ways_out, self.origin_needs = set(), {}, OriginNeeds()
 
     def put_off(self, versions: Iterable[str]) -> None:
         """The site leaves the trees of versions that wait their turn, so that it holds up no other site."""

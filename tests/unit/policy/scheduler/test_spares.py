@@ -1,11 +1,14 @@
 """Replacements for machines that vanish or lose power: when they are made, and what is fetched for them."""
 
 import pytest
+from msgspec import msgpack
 
 from tests.support.policy.deployments import run_until
 from tests.support.policy.scheduling import Fleet, manifest
 from weightline.controller.sessions.agents import SILENT_AFTER_S
+from weightline.policy.fanout.origin_turns import Cold
 from weightline.policy.planner.settings import PlannerSettings
+from weightline.policy.sites.origin_order import OriginNeeds
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges, RollLimits
 from weightline.records.plans import FetchDetail
@@ -133,3 +136,24 @@ def turns_after_a_wipe(sites: int, source: str) -> dict[str, str]:
 @pytest.mark.parametrize(("sites", "source"), [(1, "origin"), (2, "origin"), (2, "s1/gateway")])
 def test_after_a_wipe_the_highest_priority_reads_the_origin_first_even_if_its_machine_is_late(sites, source):
     assert turns_after_a_wipe(sites, source) == {"high:1": "", "low:1": "high:1"}
+
+
+@pytest.mark.parametrize("is_short", [False, True])
+def test_a_wiped_site_lets_another_sites_higher_priority_have_the_origin_first(is_short):
+    fleet = serving(1, low=(1, 1, 1))
+    fleet.submit(commands.MergeSites((Site("here", own=True), Site("there"))))
+    theirs = OriginNeeds((Cold("high:1", 1, True, 1, 10**9, 1e6),), is_short)
+    entrances = fleet.scheduler._entrances
+    entrances.origin_needs_elsewhere = lambda: [msgpack.decode(msgpack.encode(theirs), type=OriginNeeds)]
+    (machine,) = fleet.catalog.machines
+    fleet.silence(machine)
+    fleet.run(1)
+    fleet.reboot(machine, wiped=True)
+    fleet.stuck, detail = {machine}, FetchDetail(("origin",))
+    fleet.work = lambda _: (CopyWork("low:1", Phase.FETCHING, 0, 10**9, 1e6, detail=detail),)
+    behind = set()
+    for _ in range(12):
+        fleet.run(0.5)
+        behind |= {plan.behind for each in fleet.guidance.values() for plan in each.plans.values()}
+    assert ("high:1" in behind) == is_short
+    assert [each.version for each in entrances.origin_needs.cold] == ["low:1"]
