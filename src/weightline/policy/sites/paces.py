@@ -14,6 +14,7 @@ from weightline.records.plans import StripeState
 
 SLOW_PACE = 0.7
 """A link is slow if it carries less than this share of what was planned for it."""
+KEEPS_UP = 0.85
 PATIENCE_S = 2.0
 """The time that a slow link may cost before the plan gives way."""
 STEP = 1.3
@@ -46,6 +47,11 @@ class Paces:
 
     def relaying(self, site: str) -> float:
         return min(self.intake(site), self.output(site))
+
+    def origin_keeps_up(self, settled: Sequence[Member]) -> bool:
+        read = [(m.peer.name, f) for m in settled for f in m.stripes if f.lacking_bytes and not f.source]
+        planned = sum(self.intake(site) for site, _ in read) / self._stripes
+        return sum(feed.bytes_per_s for _, feed in read) >= KEEPS_UP * planned
 
     def judge(self, settled: Sequence[Member], now: float) -> set[str]:
         """Takes in the receivers' reports. Returns the sites that are newly found to send slowly."""

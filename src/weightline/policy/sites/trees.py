@@ -17,6 +17,7 @@ from weightline.policy.fanout.routes import routes_for
 from weightline.policy.fanout.trees import build_shallowest_trees
 from weightline.policy.sites.leaves import Feeder, Leaves, outlet_for
 from weightline.policy.sites.paces import Paces
+from weightline.policy.sites.relief import relieve
 from weightline.records.crossings import Feed, Need, Offer, Outlet
 from weightline.records.plans import TINY_BYTES, Peer, stripe_count
 
@@ -100,8 +101,12 @@ class SiteTrees:
             self._build([*newcomers, *self._to_merge_with(newcomers)], now)
         if slow_senders or now > self._reordered_at + SETTLE_S:
             self._reorder(receivers, slow_senders, now)
-        if self._repair.touched and receivers:
-            sum(self._repair.finish(lambda _: True, max(map(self._level_bytes, receivers)) / self._stripes))
+        if receivers:
+            slack_bytes = max(map(self._level_bytes, receivers)) / self._stripes
+            if self._repair.touched:
+                sum(self._repair.finish(lambda _: True, slack_bytes))
+            has_room = now > self._origin_doubted_until and self._paces.origin_keeps_up(settled)
+            relieve([*self._members.values()], self._paces, slack_bytes, has_room)
         self._repair = Repair(self._members, self._stripes)
         self.feeds = self._route(receivers, now) | self._leaves.feeds(
             map(self._feeder, self._members.values())
