@@ -48,6 +48,9 @@ class Paces:
     def relaying(self, site: str) -> float:
         return min(self.intake(site), self.output(site))
 
+    def is_stated(self, site: str) -> bool:
+        return self._needs[site].bytes_per_s > 0
+
     def origin_keeps_up(self, settled: Sequence[Member]) -> bool:
         read = [(m.peer.name, f) for m in settled for f in m.stripes if f.lacking_bytes and not f.source]
         planned = sum(self.intake(site) for site, _ in read) / self._stripes

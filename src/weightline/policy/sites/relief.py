@@ -45,7 +45,7 @@ def relieve(members: Sequence[Member], paces: Paces, slack_bytes: float, origin_
             continue
         free = (m for m in members if len(m.children) < stripes and child not in (m, *m.ancestors(stripe)))
         rates: dict[Member | None, float] = {m: rate_under(m, child, stripe) for m in free}
-        if origin_has_room:
+        if origin_has_room and paces.is_stated(child.peer.name):
             rates[None] = ENOUGH * wanted[child]
         if rates and rates[best := max(rates, key=rates.__getitem__)] > BETTER * rate_of(child, stripe):
             child.attach(stripe, best)
