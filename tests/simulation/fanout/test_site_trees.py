@@ -57,20 +57,14 @@ def test_sites_that_trickle_in_while_nothing_flows_form_no_chain() -> None:
 def test_rates_that_nobody_gave_are_learnt(seed: int) -> None:
     places = uneven(world := World(2 * RATE), 8, Random(seed), says=0)
     world.run()
-    # A fast site that happens to get only slow feeders cannot be told from a slow one.
     assert mean(place.floors for place in places) < 1.5
     assert world.now < 1.1 * SIZE / min(place.intake for place in places)
     assert world.sent[ORIGIN] < 1.5
 
 
-SLOW_FEEDERS = pytest.mark.xfail(
-    strict=True, reason="a site with only slow feeders never learns its own rate"
-)
-
-
-@pytest.mark.parametrize("seed", [*range(5), pytest.param(5, marks=SLOW_FEEDERS)])
-def test_no_site_stays_far_below_a_rate_that_nobody_gave(seed: int) -> None:
-    places = uneven(world := World(2 * RATE), 8, Random(seed), says=0)
+@pytest.mark.parametrize(("count", "seed"), [*((8, seed) for seed in range(6)), (30, 0), (30, 3)])
+def test_no_site_stays_far_below_a_rate_that_nobody_gave(count: int, seed: int) -> None:
+    places = uneven(world := World(2 * RATE), count, Random(seed), says=0)
     world.run()
     assert max(place.floors for place in places) < 2
 
@@ -106,6 +100,16 @@ def test_a_fast_latecomer_overtakes() -> None:
     fast = world.add(RATE)
     world.run()
     assert max(fast.floors, slow.floors) < 1.15
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_uneven_sites_that_trickle_in_are_not_left_under_slower_ones(seed: int) -> None:
+    world, rng, places = World(3 * RATE), Random(seed), []
+    for _ in range(12):
+        places += uneven(world, 1, rng)
+        world.run(8)
+    world.run()
+    assert max(place.floors for place in places) < 1.3
 
 
 def test_a_new_planner_keeps_the_connections() -> None:

@@ -14,23 +14,29 @@ from weightline.records.plans import StripeState
 
 SLOW_PACE = 0.7
 """A link is slow if it carries less than this share of what was planned for it."""
-KEEPS_UP = 0.85
 PATIENCE_S = 2.0
 """The time that a slow link may cost before the plan gives way."""
 STEP = 1.3
 """Measured rates are rounded to its powers, so that noise does not tell like sites apart."""
 UNDERSTATED = 2.5
 """Rates are measured in bursts, so only so many times what a site has said shows that it is faster."""
+KEEPS_UP = 0.85
+"""The origin has room for more while its readers get this share of their links."""
+LAG_S = 1.0
 _FULL = 1000
 
 
 class Paces:
-    """A site that gives no rate counts as the fastest at first, and then by the most that it has moved."""
+    """A site that gives no rate counts as the fastest at first, and then by the most that it has moved.
+
+    While it keeps up with its feeders, it counts as a step faster. So it passes those that do not.
+    """
 
     def __init__(self, needs: Mapping[str, Need], offers: Mapping[str, Offer], stripes: int) -> None:
         self._needs, self._offers, self._stripes = needs, offers, stripes
         self._best = 1.0
         self._seen: dict[str, float] = {}
+        self._at_their_limit: set[str] = set()
         self._found: dict[Link, float] = {}
         """The rates of the links that were found slow."""
         self._lost_s: dict[Link, float] = {}
@@ -91,7 +97,8 @@ class Paces:
 
     def _believed(self, site: str, said: int) -> float:
         seen = self._seen.get(site, 0.0)
-        return (said if seen < UNDERSTATED * said else seen) or self._best
+        hoped = seen if said or site in self._at_their_limit else STEP * seen
+        return (said if seen < UNDERSTATED * said else hoped) or self._best
 
     def _measure(self, settled: Sequence[Member]) -> None:
         measured = Counter[Link]()
@@ -100,7 +107,10 @@ class Paces:
                 if feed.lacking_bytes and feed.measured_s >= 2 * MIN_MEASURED_S:
                     measured[Kind.RECEIVER, member.peer.name] += feed.bytes_per_s
                     measured[Kind.SENDER, feed.source or ""] += feed.bytes_per_s
-        for site in (member.peer.name for member in settled):
+        for member in settled:
+            site = member.peer.name
+            if (rate := measured[Kind.RECEIVER, site]) and _lags(member, rate * LAG_S):
+                self._at_their_limit.add(site)
             if rate := max(measured[Kind.RECEIVER, site], measured[Kind.SENDER, site]):
                 self._seen[site] = max(self._seen.get(site, 0.0), STEP ** round(math.log(rate, STEP)))
         self._best = max([1.0, *self._seen.values(), *(need.bytes_per_s for need in self._needs.values())])
@@ -112,3 +122,10 @@ class Paces:
         if feed.source and feed.source in self._offers:
             planned = min(planned, self.output(feed.source) / loads[feed.source])
         return replace(feed, bytes_per_s=round(_FULL * feed.bytes_per_s / planned))
+
+
+def _lags(member: Member, lag_bytes: float) -> bool:
+    """Behind one of several feeders, the fault may be that feeder's."""
+    stripes = enumerate(member.parents)
+    ahead = {p for s, p in stripes if p is None or member.lacking[s] > p.lacking[s] + lag_bytes}
+    return len(ahead) >= min(len(set(member.parents)), 2)

@@ -14,11 +14,12 @@ from weightline.policy.sites.paces import Paces
 LEAD_S = 4.0
 """A slower feeder will do while its lead lasts this long."""
 ENOUGH, BETTER = 0.85, 1.2
+"""A feed below the first share of its site's pace moves, if that makes it faster by the second."""
 MOST_MOVES = 16
 
 
 def relieve(members: Sequence[Member], paces: Paces, slack_bytes: float, origin_has_room: bool) -> None:
-    """A feeder that lacks up to `slack_bytes` more of a stripe counts as level, since reports differ in age."""
+    """A feeder that is up to `slack_bytes` behind counts as level, since reports differ in age."""
     stripes, loads = len(members[0].parents), Counter[Member]()
     wanted = {m: paces.intake(m.peer.name) / stripes for m in members if not m.holder}
     for member in members:
@@ -32,7 +33,9 @@ def relieve(members: Sequence[Member], paces: Paces, slack_bytes: float, origin_
         if not parent.lacking[stripe]:
             return rate
         lead = child.lacking[stripe] - parent.lacking[stripe]
-        return min(rate, rate_of(parent, stripe) + (lead if lead > 0 else min(lead + slack_bytes, 0)) / LEAD_S)
+        return min(
+            rate, rate_of(parent, stripe) + (lead if lead > 0 else min(lead + slack_bytes, 0)) / LEAD_S
+        )
 
     @cache
     def rate_of(member: Member, stripe: int) -> float:
