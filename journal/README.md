@@ -26,6 +26,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [mirrors](mirrors.md) | A second store: who knows of it, which store a fetch reads, and what a purge clears | |
 | [attachments](attachments.md) | Records for 10,000 adapters, handing them over in a roll, and what routers are told | |
 | [groups](groups.md) | What stands for a replica of several machines, and how one is replaced | |
+| [failed-hardware](failed-hardware.md) | Noticing a dead drive, and the evidence that sets a GPU aside | |
 | [standby-replicas](standby-replicas.md) | Replicas that stand by: their activation, their drain, and what a restore makes of them | |
 | [reloading-rolls](reloading-rolls.md) | Rolls that keep their processes, and the time from a publish until all serve it | |
 | [shared-caches](shared-caches.md) | Giving a compile cache to later replicas without a roll | |

@@ -19,6 +19,7 @@ from tests.support.simulation.deadlines import simulate_deadlines
 from tests.support.simulation.disasters import simulate_disasters
 from tests.support.simulation.giving_way import simulate_giving_way
 from tests.support.simulation.groups import simulate_groups
+from tests.support.simulation.hardware import simulate_hardware
 from tests.support.simulation.in_memory import simulate_in_memory
 from tests.support.simulation.long_halts import simulate_long_halt
 from tests.support.simulation.losses import simulate_losses
@@ -82,6 +83,7 @@ def main() -> None:
         ("--priorities", simulate_priorities, "simulate faults while starts preempt each other"),
         ("--attachments", simulate_attachments, "simulate faults while attachments come, change and go"),
         ("--standbys", simulate_standbys, "simulate standbys beside rolls, groups, restores and the rest"),
+        ("--hardware", simulate_hardware, "simulate dead drives and bad GPUs beside all of those"),
         ("--giving-way", simulate_giving_way, "simulate starts of all shapes on a fleet full of standbys"),
         ("--storms", simulate_storms, "simulate power cuts, long partitions and crashes with no catalog"),
         ("--queues", simulate_queue, "simulate groups that wait their turns on a full fleet"),

@@ -198,6 +198,7 @@ class Agent:
         self._tasks.create_task(self._storage.run())
         self._tasks.create_task(self._storage.watch_memory())
         self._tasks.create_task(self._storage.watch_foreign_files())
+        self._tasks.create_task(self._storage.watch_drive())
         self._tasks.create_task(self._watch_disk())
         self._tasks.create_task(self._scrub_served_files())
         self._tasks.create_task(self._link.run())

@@ -35,10 +35,11 @@ def status(*, cluster: ClusterOption = None, json: JsonOption = False) -> None:
     if json:
         return print_json(found)
     controllers = (f"{c.name} {c.state}{' (leader)' * (c.name == found.leader)}" for c in found.controllers)
+    closed = format_counts({"cordoned": found.cordoned_gpus, "set aside": found.set_aside_gpus})
     lines = [
         ("Controllers", ", ".join(controllers)),
         ("Machines", format_counts(found.machines) or "none"),
-        ("GPUs", f"{found.free_gpus} free of {found.gpus}"),
+        ("GPUs", f"{found.free_gpus} free of {found.gpus}" + f", {closed}" * bool(closed)),
         ("Disks", f"{format_bytes(found.used_bytes)} used of {format_bytes(found.disk_bytes)}"),
         ("Versions", f"{found.versions}, in {found.copies} copies"),
         ("Starts", format_counts(found.starts) or "none"),
@@ -72,22 +73,28 @@ def machines(
     _print(found, json)
 
 
-def cordon(*machines: str, cluster: ClusterOption = None, json: JsonOption = False) -> None:
+def cordon(
+    *machines: str, gpu: list[int] | None = None, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
     """Give machines no new starts. Running ones stay.
 
     Args:
         machines: Their names.
+        gpu: Only the GPU with this device number. Repeats.
     """
-    _print(_manage("cordon", machines, cluster), json)
+    _print(_manage("cordon", machines, cluster, gpu), json)
 
 
-def uncordon(*machines: str, cluster: ClusterOption = None, json: JsonOption = False) -> None:
-    """Put cordoned, draining or set-aside machines back to work.
+def uncordon(
+    *machines: str, gpu: list[int] | None = None, cluster: ClusterOption = None, json: JsonOption = False
+) -> None:
+    """Put cordoned, draining or set-aside machines and GPUs back to work.
 
     Args:
         machines: Their names.
+        gpu: Only the GPU with this device number. A GPU's own cordon ends only this way. Repeats.
     """
-    _print(_manage("uncordon", machines, cluster), json)
+    _print(_manage("uncordon", machines, cluster, gpu), json)
 
 
 def drain(
@@ -149,9 +156,11 @@ def forget(*machines: str, cluster: ClusterOption = None, json: JsonOption = Fal
         print(f"Forgot {', '.join(machines)}.")
 
 
-def _manage(action: MachineAction, names: tuple[str, ...], cluster: ClusterOption) -> list[MachineView]:
+def _manage(
+    action: MachineAction, names: tuple[str, ...], cluster: ClusterOption, gpus: list[int] | None = None
+) -> list[MachineView]:
     _require_names(action, names)
-    return Client.from_file(cluster).manage(action, names)
+    return Client.from_file(cluster).manage(action, names, gpus=gpus)
 
 
 def _require_names(action: MachineAction, names: tuple[str, ...]) -> None:
@@ -240,9 +249,13 @@ def _say(text: str) -> None:
     print(printable(text), file=sys.stderr, flush=True)
 
 
-def _time_left(machine: MachineView) -> str:
+def _marks(machine: MachineView) -> str:
     left_s = (machine.drain_by or 0) - time.time()
-    return f",{left_s:.0f}s-left" if left_s > 0 else ""
+    marks = ["store-failed" if machine.store_failure else "set-aside"] * machine.set_aside
+    marks += [f"{left_s:.0f}s-left"] * (left_s > 0)
+    marks += [f"gpu{gpu}-cordoned" for gpu in machine.cordoned_gpus]
+    marks += [f"gpu{gpu}-set-aside" for gpu in machine.set_aside_gpus]
+    return "".join(f",{mark}" for mark in marks)
 
 
 def _print(found: list[MachineView], json: bool) -> None:
@@ -254,7 +267,7 @@ def _print(found: list[MachineView], json: bool) -> None:
         (
             each.name,
             each.rack,
-            each.state + ",set-aside" * each.set_aside + _time_left(each),
+            each.state + _marks(each),
             f"{each.free_gpus}/{each.gpus}",
             each.starts,
             each.copies,

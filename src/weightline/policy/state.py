@@ -280,6 +280,14 @@ class CatalogState:
     def is_alive(self, machine: str) -> bool:
         return machine in self.machines and not self.machines[machine].dead
 
+    def store_failure(self, machine: str) -> str:
+        return inventory.failure if (inventory := self.inventories.get(machine)) else ""
+
+    def is_set_aside(self, machine: str) -> bool:
+        return machine in self.machines and bool(
+            self.machines[machine].set_aside_until or self.store_failure(machine)
+        )
+
     def live_start(self, id: str) -> Start | None:
         """Whether it is here or at another site."""
         remote = self.remote_starts.get(id)

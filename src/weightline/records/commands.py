@@ -270,6 +270,8 @@ class SetDuty(Data, tag=True):
     duty: Duty
     was_lost: bool = False
     """A restore repeats it, also for a machine that has yet to report."""
+    gpus: tuple[int, ...] = ()
+    """Only these, by their device numbers. It needs GPU_CORDONS_LEVEL."""
 
 
 class DrainBy(Data, tag=True):

@@ -23,6 +23,8 @@ INDEX_LEVEL = 5
 """That of 0.9.0, from which the origin has each hold listed by file, and each version by cluster."""
 IMPORTS_LEVEL = 5
 """That of 0.9.0, from which a site marks the versions that it imports."""
+GPU_CORDONS_LEVEL = 5
+"""That of 0.9.0, which brought `cordon --gpu`."""
 LEAST_LEVEL = 4
 """That of 0.8.0, the oldest release that may run beside this one. A lower format is raised to it."""
 

@@ -1,5 +1,7 @@
 """A machine, and the copies that it holds."""
 
+from collections import Counter
+from collections.abc import Sequence
 from enum import StrEnum
 
 from weightline.records.base import Data
@@ -8,6 +10,8 @@ from weightline.records.loads import Ability
 
 REVOCATION_KEPT_S = 400 * 86_400.0
 """A certificate lasts a year and a revoked one is never renewed, so after this it is of no use to anyone."""
+STRIKES = 3
+"""So many failures set a GPU or a machine aside."""
 
 
 class Hardware(Data):
@@ -58,6 +62,11 @@ class MachineSpec(Data):
     abilities: dict[str, tuple[Ability, ...]] = {}
     """For each runtime that has any."""
 
+    @property
+    def devices(self) -> Sequence[int]:
+        """By each index in a start's `gpus`: the number that operators know that GPU by."""
+        return self.gpu_indexes if len(self.gpu_indexes) == self.gpus else range(self.gpus)
+
     def can(self, ability: Ability, runtime: str | None) -> bool:
         return ability in self.abilities.get(runtime or self.default_runtime or "", ())
 
@@ -91,6 +100,19 @@ class Reprieve(StrEnum):
     DRAIN = "drain"
     ADOPT = "adopt"
     """Or else it drains, if its deployment has no use for it any more."""
+
+
+class Strike(Data):
+    """A server failed on these GPUs, by their device numbers, and none has run on them since."""
+
+    gpus: tuple[int, ...]
+    at: float
+    release: str = ""
+    """A hash of what was started. It is empty if the failure may have had another cause than these two."""
+    lived_s: float = 0.0
+    """Once it was ready."""
+    proven: bool = False
+    """The release has since run on other GPUs."""
 
 
 class Machine(Data, tag="machine"):
@@ -131,6 +153,23 @@ class Machine(Data, tag="machine"):
     """While it was `uncounted`, quotas stopped counting it, so others may have taken its servers' share."""
     unwitnessed: tuple[str, ...] = ()
     """The starts that were on it when it booted again, if nothing shows that this boot is not a clone's."""
+    cordoned_gpus: tuple[int, ...] = ()
+    """By their device numbers. It needs GPU_CORDONS_LEVEL."""
+    strikes: tuple[Strike, ...] = ()
+
+    @property
+    def set_aside_gpus(self) -> tuple[int, ...]:
+        """By their device numbers."""
+        counts = Counter(gpu for strike in self.strikes if strike.proven for gpu in strike.gpus)
+        return tuple(sorted(gpu for gpu, count in counts.items() if count >= STRIKES))
+
+    @property
+    def closed_gpus(self) -> frozenset[int]:
+        """The indexes of those that no further start may have. Whatever counts usable GPUs asks this."""
+        if not (self.cordoned_gpus or self.strikes) or self.spec.kubernetes:
+            return frozenset()
+        closed = {*self.cordoned_gpus, *self.set_aside_gpus}
+        return frozenset(index for index, device in enumerate(self.spec.devices) if device in closed)
 
     @property
     def stays(self) -> bool:
@@ -169,6 +208,8 @@ class Inventory(Data, tag="inventory"):
     """Versions of which it has no copy, but a base and deltas from which it could make one."""
     intact: tuple[str, ...] = ()
     """Those of `remains` that have every file, but whose repair, as of a stray file, waits for a server."""
+    failure: str = ""
+    """The error with which its store answers everything. The machine is set aside until that ends."""
 
     @property
     def held(self) -> tuple[str, ...]:

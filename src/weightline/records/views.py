@@ -432,7 +432,7 @@ class MachineView(View):
     labels: dict[str, str]
     runtimes: tuple[str, ...]
     set_aside: bool
-    """Whether it is passed over because starts keep failing on it. `uncordon` ends that."""
+    """Whether it is passed over because starts keep failing on it, or because its store has failed."""
     wire_bytes: int = 0
     """What `fetched_bytes` took on the link, which is less when weights travel packed."""
     default_runtime: str | None = None
@@ -444,11 +444,22 @@ class MachineView(View):
     """The bytes of copies and deltas that have reached its disk since its agent started."""
     drain_by: float | None = None
     """The deadline of its drain, in Unix seconds."""
+    cordoned_gpus: tuple[int, ...] = ()
+    """The device numbers of the GPUs that an operator has taken out of service."""
+    set_aside_gpus: tuple[int, ...] = ()
+    """Those of the GPUs on which servers kept failing. Neither kind is among `free_gpus`."""
+    store_failure: str | None = None
+    """The error with which its store answers everything, if it does."""
     site: ItsSite = UNSET
 
 
 class MachinesBody(Body):
     machines: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=MAX_PAGE_ITEMS)]
+
+
+class CordonBody(MachinesBody):
+    gpus: Annotated[tuple[Gpus, ...], Meta(min_length=1, max_length=MAX_GPUS)] | None = None
+    """Only these GPUs of each machine, by their device numbers."""
 
 
 class DrainBody(MachinesBody):
@@ -684,5 +695,8 @@ class StatusView(ClusterView):
     deployments: int
     backup_age_s: float | None = None
     """That of the catalog's newest backup at the origin, or null if none is known."""
+    cordoned_gpus: int = 0
+    set_aside_gpus: int = 0
+    failed_stores: int = 0
     risks: tuple[str, ...] = ()
     """What could lose a version, such as having only one store, although nothing is wrong yet."""

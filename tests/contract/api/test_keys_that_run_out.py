@@ -15,7 +15,7 @@ from weightline.client import Client
 from weightline.controller.api import fleet, stops
 from weightline.records.keys import refusal_for_time, time_told_by, timed
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.views import Failure, MachinesBody
+from weightline.records.views import CordonBody, Failure
 
 
 async def test_the_client_finishes_it_under_a_new_key():
@@ -32,7 +32,7 @@ async def test_the_client_finishes_it_under_a_new_key():
         catalog = SimpleNamespace(read=AsyncMock(return_value={}))
         api = AsyncMock(core=SimpleNamespace(submit=submit, catalog=catalog), machine=Mock())
         try:
-            await fleet.cordon(api, MachinesBody(tuple(names)), request.headers["Idempotency-Key"])
+            await fleet.cordon(api, CordonBody(tuple(names)), request.headers["Idempotency-Key"])
         except WeightlineError as error:
             assert error.reason.code is Code.CATALOG_UNAVAILABLE
             return web.json_response(msgspec.to_builtins(Failure(error.reason)), status=503)

@@ -136,6 +136,8 @@ class FakeAgent:
     hooks: list[tuple[str, Wanted]] = field(default_factory=list)
     """Each run of one in a live server, with its start."""
     hook_fails: Callable[[Wanted], bool] = lambda _: False
+    breaks: Callable[[Start], bool] = lambda _: False
+    """Whether a server exits instead of becoming ready."""
     pod_pins: dict[str, events.PodPin] = field(default_factory=dict)
     deleted_under_mounts: frozenset[str] = frozenset()
     mounts: dict[str, tuple[str, dict[str, File]]] = field(default_factory=dict)
@@ -605,6 +607,9 @@ class FakeAgent:
         assert {*self._files_of(start).values()} <= checked, "pinned on an earlier check"
 
     def _become_ready(self, start_id: str) -> None:
+        if self.breaks(self.servers[start_id].start):
+            self.end_server(start_id)
+            return
         self.servers[start_id].ready = True
         self.tell(events.ServerReady(start_id))
 

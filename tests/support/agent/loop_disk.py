@@ -1,8 +1,10 @@
 """A real file system on a loop device, whose bytes can rot and whose writes can fail. It needs root."""
 
 import ctypes
+import fcntl
 import os
 import shutil
+import struct
 import subprocess
 import tempfile
 from collections.abc import Iterable, Iterator
@@ -42,6 +44,12 @@ class LoopDisk:
         usage = shutil.disk_usage(self.image.parent)
         size = usage.used if failing else 2 * self.image.stat().st_size
         _run("mount", "-o", f"remount,size={size}", self.image.parent)
+
+    def shut_down(self) -> None:
+        """As the kernel does to a file system whose drive has died. It then answers only with EIO."""
+        descriptor, ioctl_shutdown, with_no_flush = os.open(self.folder, os.O_RDONLY), 0x8004587D, 2
+        fcntl.ioctl(descriptor, ioctl_shutdown, struct.pack("I", with_no_flush))
+        os.close(descriptor)
 
     @contextmanager
     def losing_power(self) -> Iterator[None]:

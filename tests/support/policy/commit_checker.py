@@ -28,6 +28,10 @@ class CommitChecker:
         self._first_manifests: dict[str, Manifest] = {}
 
     def committed(self, changes: Sequence[Change]) -> None:
+        machines = self.state.machines
+        booked = [each for each in changes if isinstance(each, Start) and each.machine in machines]
+        before = [(s, self.state.starts.get(s.name), machines[s.machine].closed_gpus) for s in booked]
+        failed = {each.machine for each in booked if self.state.store_failure(each.machine)}
         for change in changes:
             old, new = self.state.apply(change)
             if isinstance(new, Start):
@@ -36,12 +40,27 @@ class CommitChecker:
                 self.check_end(change.start)
             elif isinstance(new, Version) and old:
                 self.check_version(old, new)
+        for start, old, closed in before:
+            self.check_hardware(old, start, closed, start.machine in failed)
         for machine, starts in self.state.starts_on.items():
             gpus = [gpu for start in starts.values() for gpu in start.gpus]
             assert len(gpus) == len(set(gpus)), f"a GPU of {machine} is booked twice"
             self.check_giving_way(starts.values())
         for name in {*self.state.members, *(each.name for each in changes if getattr(each, "group", None))}:
             self.check_group(name, self.state.starts.get(name), self.state.members.get(name, {}))
+
+    def check_hardware(self, old: Start | None, new: Start, closed: frozenset[int], had_failed: bool) -> None:
+        """Nothing is booked, placed or activated on what was out of service before and after the commit."""
+        if new.machine not in self.state.machines or new.owner:
+            return
+        is_booked = new.state is State.QUEUED and not (old and old.attempt == new.attempt)
+        is_placed = old and old.state is State.QUEUED and new.state is State.PLACED
+        is_activated = old and old.standby and not new.standby and new.activated_at != old.activated_at
+        closed &= self.state.machines[new.machine].closed_gpus
+        if is_booked or is_placed or is_activated:
+            assert closed.isdisjoint(new.booked_gpus), f"{new.name} got a GPU that is out of service"
+        if is_booked and had_failed:
+            assert not self.state.store_failure(new.machine), f"{new.name} was sent to a failed store"
 
     def check_giving_way(self, starts: Collection[Start]) -> None:
         """A standby awaits no GPUs, and is stopped by the commit in which another start awaits its own."""

@@ -35,9 +35,13 @@ class Judge:
         self._earlier: Deployment | None = None
         self._before: dict[str, Start] = {}
         self._drained_at: dict[str, float] = {}
+        self._active: set[str] = set()
 
     def committed(self, state: CatalogState, now: float) -> None:
         before, self._before = self._before, {s.name: s for s in state.with_standbys("chat")}
+        # In a batch, a drain may follow an activation.
+        was_active = self._active if self._has_batches else set()
+        self._active = {name for name, each in state.machines.items() if each.duty is Duty.ACTIVE}
         if (deployment := state.deployments.get("chat")) is None:
             return
         earlier, self._earlier = self._earlier or deployment, deployment
@@ -54,6 +58,7 @@ class Judge:
                 came_first = self._has_batches and start.role_since < deployment.revision
                 wanted = [deployment.target, deployment.last_good, *[earlier.target] * came_first]
                 _check_activation(state, wanted, old, start)
+                assert {*start.machines} <= self._active | was_active, "it passed a cordon"
         kept = [s for s in self._before.values() if s.standby and s.state is not State.STOPPING]
         assert len(kept) <= deployment.standby, "too many standbys"
         releases = deployment.spec, deployment.last_good
@@ -63,14 +68,13 @@ class Judge:
 
 def _check_activation(state: CatalogState, releases: list, old: Start, new: Start) -> None:
     assert new.spec in releases and not state.versions[new.spec.version].retired, "an old release serves"
-    assert all(state.machines[name].duty is Duty.ACTIVE for name in new.machines), "it passed a cordon"
     assert not (new.yields_to or old.yields_to), "it was activated while it gave way"
     assert old.state is not State.RUNNING or (new.is_serving, new.endpoint) == (True, old.endpoint), (
         "an activation took more than one commit"
     )
 
 
-def _of_world(kind: type[World], seed: int) -> Counter[str]:
+def with_standbys(kind: type[World], seed: int, option: str = "--standbys") -> Counter[str]:
     class WithStandbys(kind):
         async def run(self) -> None:
             judge, committed = Judge(self.counts, has_batches=True), self.referee.committed
@@ -112,7 +116,7 @@ def _of_world(kind: type[World], seed: int) -> Counter[str]:
             await self._change(standby=0)
             await super()._converge()
 
-    return play(WithStandbys(seed), f"--standbys --first {seed} --seeds 1")
+    return play(WithStandbys(seed), f"{option} --first {seed} --seeds 1")
 
 
 def _of_rolls(reloads: bool, seed: int) -> Counter[str]:
@@ -203,13 +207,13 @@ def _of_restores(seed: int) -> Counter[str]:
     return counts
 
 
-_WORLDS = (World, PriorityWorld, AttachmentWorld, GroupWorld, ReloadWorld, StormWorld, DeadlineWorld)
+WORLDS = (World, PriorityWorld, AttachmentWorld, GroupWorld, ReloadWorld, StormWorld, DeadlineWorld)
 
 
 def simulate_standbys(seed: int) -> Counter[str]:
-    turn = seed % (len(_WORLDS) + 5) - len(_WORLDS)
+    turn = seed % (len(WORLDS) + 5) - len(WORLDS)
     if turn < 0:
-        return _of_world(_WORLDS[turn], seed)
+        return with_standbys(WORLDS[turn], seed)
     try:
         return _of_rolls(turn == 1, seed) if turn else _of_restores(seed)
     except Exception as error:

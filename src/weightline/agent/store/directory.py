@@ -62,13 +62,17 @@ class Directory:
             except OSError:
                 os.close(descriptor)
                 raise
-            if self._locked is not None:
-                os.close(self._descriptor)
+            self.release()
             self._descriptor, self._locked = descriptor, _identity(descriptor)
             if cost := kernel.speed_cost(descriptor):
                 log.warning("the file system under %s costs speed: %s; use XFS", self.root, cost)
         _make_folders(self.root)
         _drop_blobs(self.root)
+
+    def release(self) -> None:
+        if self._locked is not None:
+            self._locked = None
+            os.close(self._descriptor)
 
     def was_replaced(self) -> bool:
         """Whether another folder is at the path than was claimed, or it has lost its own files."""

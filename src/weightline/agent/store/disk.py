@@ -4,16 +4,18 @@ import errno
 import os
 import stat
 import sys
+import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import islice
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from weightline.agent import trees
 from weightline.agent.store import files
-from weightline.agent.store.delays import Delays
+from weightline.agent.store.delays import SHORTAGES, Delays
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk_blocks import RecentReads
 from weightline.agent.store.leases import lease_largest, release
@@ -40,7 +42,7 @@ from weightline.policy.agent.actions import (
     Write,
 )
 from weightline.policy.agent.events import DiskDone, DiskScanned, Failed, Stamps
-from weightline.policy.footprint import Room, subfolders, total_of
+from weightline.policy.footprint import BLOCK_BYTES, Room, subfolders, total_of
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, Reason, WeightlineError
 
@@ -48,6 +50,7 @@ _LISTABLE = stat.S_IRUSR | stat.S_IXUSR
 _UNCOUNTED = (layout.LOGS, layout.POD_PINS, "lost+found")
 _UNLISTABLE = (errno.EACCES, errno.EPERM, errno.EIO, errno.EUCLEAN, errno.EBADMSG)
 _FULL = (errno.ENOSPC, errno.EDQUOT)
+_PROBED_RECORDS = 8
 
 
 class Disk:
@@ -63,6 +66,8 @@ class Disk:
         self.delays = Delays()
         self.recent_reads = RecentReads()
         self.reclaimer = Reclaimer(fill_bytes_per_s)
+        self._is_suspect = False
+        """Something has failed since a write last reached the drive."""
 
     def path(self, relative: str) -> str:
         return f"{self.root}/{relative}"
@@ -125,9 +130,40 @@ class Disk:
             after = release(guards)
         return DiskDone(job.job, before, after)
 
+    def probe(self) -> None:
+        """Raises OSError if the drive neither takes a write nor gives a read. A full or read-only one passes.
+
+        The write is synced only after a failure. A drive that has died fails its journal, and so the next.
+        """
+        try:
+            with tempfile.TemporaryFile(dir=self.path(layout.STAGING), buffering=0) as file:
+                file.write(bytes(BLOCK_BYTES))
+                if self._is_suspect:
+                    os.fsync(file.fileno())
+            self._is_suspect = False
+        except OSError as error:
+            if not (error.errno in (*_FULL, *SHORTAGES) or self._gives_a_read()):
+                self._is_suspect = True
+                raise OSError(error.errno, error.strerror, str(self.root)) from None
+
+    def _gives_a_read(self) -> bool:
+        with suppress(OSError), os.scandir(self.path(layout.MANIFESTS)) as records:
+            for record in islice(records, _PROBED_RECORDS):
+                with suppress(OSError), files.open_file(record.path) as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    if file.read(1):
+                        return True
+        return False
+
     def survey(self, job: int) -> DiskScanned:
         """Raises OSError."""
-        self.directory.claim()
+        try:
+            self.directory.claim()
+            self.probe()
+        except OSError as error:
+            if error.errno == errno.EIO:
+                self.directory.release()  # Or the dead file system could not be mounted anew.
+            raise
         self.recent_reads = RecentReads()
         stamps, folders, manifests, in_memory = {}, [], [], set(self.memory.names())
         # What others keep here may be private, or vanish meanwhile. That fails no survey.
@@ -216,6 +252,7 @@ class Disk:
         """The event for a job that raised this while working on that staged folder."""
         if isinstance(error, OSError):
             code = Code.NO_DISK_SPACE if error.errno in _FULL else Code.DISK_ERROR
+            self._is_suspect |= code is Code.DISK_ERROR
             message = f"cannot use {error.filename or self.path(folder or '')}: {error.strerror}"
             # Others may have left a name here that is not text.
             reason = Reason(code, message.encode(errors="backslashreplace").decode())

@@ -34,6 +34,7 @@ log = logging.getLogger(__name__)
 
 LOOK_AT_MEMORY_EVERY_S = 3.0
 MEASURE_OTHERS_EVERY_S = 10.0
+PROBE_EVERY_S = 10.0
 MOST_AT_ONCE = 256
 
 
@@ -165,6 +166,19 @@ class Storage:
             took_s = time.monotonic() - began
             if size or size != told:
                 self._emit(events.ForeignFilesMeasured(told := size))
+
+    async def watch_drive(self) -> NoReturn:
+        """A survey probes it too, and is repeated for as long as that fails."""
+        while True:
+            await asyncio.sleep(PROBE_EVERY_S)
+            try:
+                await in_thread("others", self._disk.probe)
+            except OSError as error:
+                if self._surveyed:
+                    log.warning(
+                        "%s answers only with errors (%s); taking stock", self._disk.root, error.strerror
+                    )
+                    self._emit(events.StoreReplaced())
 
     async def watch_memory(self) -> NoReturn:
         while True:

@@ -29,10 +29,15 @@ class FleetCalls(Caller):
         machines: str | Iterable[str],
         *,
         within_s: float | None = None,
+        gpus: Iterable[int] | None = None,
         hedge_s: float = HEDGE_S,
     ) -> list[views.MachineView]:
-        """Returns those of the machines that still exist afterwards. `within_s` gives a drain a deadline."""
-        body = views.DrainBody((machines,) if isinstance(machines, str) else tuple(machines), within_s)
+        """Returns those of the machines that still exist afterwards.
+
+        `within_s` gives a drain a deadline. `gpus` limits a cordon or its end to these device numbers.
+        """
+        names = (machines,) if isinstance(machines, str) else tuple(machines)
+        body = views.DrainBody(names, within_s) if gpus is None else views.CordonBody(names, tuple(gpus))
         return self._change(
             "POST", f"/v1/fleet/{action}", Page[views.MachineView], body, hedge_s=hedge_s
         ).items

@@ -17,6 +17,7 @@ from weightline.policy.scheduler.machines import check_idle, is_only_enrolled
 from weightline.records import views
 from weightline.records.commands import DeclareDead, DrainBy, ForgetMachines, SetDuty
 from weightline.records.deadlines import Deadline
+from weightline.records.levels import GPU_CORDONS_LEVEL, require_format
 from weightline.records.machines import Duty, Machine
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import MachinesBody, MachineState, MachineView, Page
@@ -55,15 +56,25 @@ async def get_machine(api: Api, name: str) -> MachineView:
 
 
 @routes("POST /v1/fleet/cordon", "admin", Lane.WRITE)
-async def cordon(api: Api, body: MachinesBody, key: str | None) -> Page[MachineView]:
-    """Give these machines no new starts."""
-    return await _change(api, SetDuty(body.machines, Duty.CORDONED), key)
+async def cordon(api: Api, body: views.CordonBody, key: str | None) -> Page[MachineView]:
+    """Give these machines, or only some of their GPUs, no new starts."""
+    return await _set_duty(api, body, Duty.CORDONED, key)
 
 
 @routes("POST /v1/fleet/uncordon", "admin", Lane.WRITE)
-async def uncordon(api: Api, body: MachinesBody, key: str | None) -> Page[MachineView]:
-    """Put cordoned or draining machines back to work."""
-    return await _change(api, SetDuty(body.machines, Duty.ACTIVE), key)
+async def uncordon(api: Api, body: views.CordonBody, key: str | None) -> Page[MachineView]:
+    """Put cordoned, draining or set-aside machines back to work, or only some of their GPUs.
+
+    A GPU's own cordon ends only when `gpus` names it.
+    """
+    return await _set_duty(api, body, Duty.ACTIVE, key)
+
+
+async def _set_duty(api: Api, body: views.CordonBody, duty: Duty, key: str | None) -> Page[MachineView]:
+    if body.gpus:
+        await api.catch_up()
+        require_format(api.core.catalog.format, GPU_CORDONS_LEVEL, "`gpus`")
+    return await _change(api, SetDuty(body.machines, duty, gpus=body.gpus or ()), key)
 
 
 @routes("POST /v1/fleet/drain", "admin", Lane.WRITE)
@@ -157,6 +168,9 @@ async def sum_up(api: Api, cluster: views.ClusterView, viewer: Viewer = WHOLE_FL
         copies=tally.totals["copies"],
         deployments=sum(map(viewer.owns, api.state.deployments)),
         backup_age_s=api.core.backups.age_s,
+        cordoned_gpus=tally.totals["cordoned_gpus"],
+        set_aside_gpus=tally.totals["set_aside_gpus"],
+        failed_stores=tally.totals["failed_stores"],
     )
 
 

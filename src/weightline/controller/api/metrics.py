@@ -199,7 +199,10 @@ class ClusterGauges:
         halted = sum(deployment.halted for deployment in self.deployments)
         for name, meaning, value in (
             ("gpus", "GPUs on machines that are not dead.", status.gpus),
-            ("free_gpus", "Free GPUs on ready machines.", status.free_gpus),
+            ("free_gpus", "Free GPUs on ready machines that are not set aside.", status.free_gpus),
+            ("cordoned_gpus", "Single GPUs that an operator has cordoned.", status.cordoned_gpus),
+            ("set_aside_gpus", "GPUs that are set aside, since servers fail on them.", status.set_aside_gpus),
+            ("failed_stores", "Machines whose store answers only with errors.", status.failed_stores),
             ("disk_bytes", "Disk caps of machines that are not dead.", status.disk_bytes),
             ("disk_used_bytes", "Bytes on their disks.", status.used_bytes),
             ("versions", "Saved versions.", status.versions),

@@ -221,7 +221,8 @@ class Renderer:
         if machine.spec.kubernetes:
             free_gpus = machine.node.gpus if machine.node else 0
             gpus = max(gpus, free_gpus)
-        taken = len({gpu for each in starts.values() if not each.is_dispensable for gpu in each.booked_gpus})
+        booked = {gpu for each in starts.values() if not each.is_dispensable for gpu in each.booked_gpus}
+        taken = len(booked | machine.closed_gpus)
         if machine.spec.kubernetes:
             taken += sum(start.spec.gpus or 0 for start in starts.values() if start.owner)
         return views.MachineView(
@@ -239,11 +240,14 @@ class Renderer:
             starts=len(starts),
             labels=machine.spec.labels,
             runtimes=tuple(machine.spec.runtimes),
-            set_aside=bool(machine.set_aside_until),
+            set_aside=self._state.is_set_aside(machine.name),
             default_runtime=machine.spec.default_runtime,
             custody=len(self._state.custody_on.get(machine.name, ())),
             room_ready=not (report and report.custody) or report.custody.can_begin(),
             drain_by=machine.deadline.at if machine.deadline else None,
+            cordoned_gpus=machine.cordoned_gpus,
+            set_aside_gpus=machine.set_aside_gpus if machine.strikes else (),
+            store_failure=self._state.store_failure(machine.name) or None,
         )
 
     def machine_state(self, machine: Machine) -> MachineState:

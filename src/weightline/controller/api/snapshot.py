@@ -73,7 +73,7 @@ class MachineRow(View, array_like=True):
     name: str
     rack: str
     state: str
-    """A MachineState, or `set aside` for a ready machine that gets no starts because too many failed."""
+    """A MachineState, or `set aside` for a ready machine whose store or starts have failed."""
     gpus: int
     free_gpus: int
     disk_bytes: int
@@ -93,6 +93,9 @@ class MachineRow(View, array_like=True):
     """They take room on its disk already."""
     standbys: int = 0
     """They are in none of the other counts, unless they are in doubt."""
+    cordoned_gpus: tuple[int, ...] = ()
+    set_aside_gpus: tuple[int, ...] = ()
+    store_failure: str | None = None
 
 
 class VersionRow(View):
@@ -323,6 +326,9 @@ class _Survey:
             has_others=view.starts > len(own),
             standbys=len(own) - len(starts),
             reloading=reloading,
+            cordoned_gpus=view.cordoned_gpus,
+            set_aside_gpus=view.set_aside_gpus,
+            store_failure=view.store_failure,
             fetches=sum(job.phase is Phase.FETCHING for job in jobs),
         )
 

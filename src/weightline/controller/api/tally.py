@@ -42,11 +42,14 @@ class FleetTally:
 
     def _count(self, machine: MachineView, sign: int) -> None:
         totals = self.totals
-        if machine.state is MachineState.READY:
+        if machine.state is MachineState.READY and not machine.set_aside:
             totals["free_gpus"] += sign * machine.free_gpus
             self.free[machine.free_gpus] += sign
         if machine.state is not MachineState.DEAD:
             totals["gpus"] += sign * machine.gpus
+            totals["cordoned_gpus"] += sign * len(machine.cordoned_gpus)
+            totals["set_aside_gpus"] += sign * len(machine.set_aside_gpus)
+            totals["failed_stores"] += sign * bool(machine.store_failure)
             totals["disk_bytes"] += sign * machine.disk_bytes
             totals["used_bytes"] += sign * machine.used_bytes
             totals["copies"] += sign * machine.copies

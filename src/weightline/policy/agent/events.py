@@ -176,7 +176,7 @@ class DiskScanned(Data):
 
 
 class StoreReplaced(Data):
-    """The directory is no longer the one that was surveyed: it was emptied, or a disk was mounted on it."""
+    """The directory is not as surveyed: it was emptied, a disk was mounted on it, or its drive died."""
 
 
 class DiskDone(Data):

@@ -117,7 +117,7 @@ class AgentState:
         self._remains: tuple[str, ...] = ()
         self._begun: tuple[str, ...] = ()
         self._intact: tuple[str, ...] = ()
-        self._partial = False
+        self._partial, self._failure = False, ""
         self._sent_versions: tuple[object, ...] | None = None
         self._sent_report: Report | None = None
 
@@ -159,10 +159,11 @@ class AgentState:
             self._remains, self._begun, self._partial = self.store.remains(), self.store.begun(), False
             pinned = self.holdings.pinned() | self.holdings.recorded()
             self._unsynced, self._intact = self.store.in_write_back(pinned, now), self.store.intact(pinned)
+            self._failure = ""
         elif self.store.condition is Condition.BROKEN:
             in_use = self.holdings.pinned().keys() - self.store.damage.versions
             self._versions, self._unsynced, self._partial = tuple(sorted(in_use)), (), True
-            self._intact = ()
+            self._intact, self._failure = (), self.store.error
         versions, unsynced, folder = self._versions, self._unsynced, self.settings.copies_dir
         deltas, in_memory = self.store.listed_deltas(), self._in_memory
         lists = (
@@ -174,6 +175,7 @@ class AgentState:
             deltas,
             *in_memory,
             self._intact,
+            self._failure,
         )
         if lists != self._sent_versions:
             self._sent_versions = lists

@@ -103,6 +103,8 @@ class Store:
         self.refusals: dict[str, Reason] = {}
         """By pin id, the pins whose versions do not fit together. The caller rejects them and clears this."""
         self.damaged_files = 0
+        self.error = ""
+        """Why the disk last could not be listed, unless it is only full."""
         self._actions_due = actions_due
         self._stages = Stages(DiskUsage(capacity_bytes), actions_due)
         self._attempts: dict[str, _Attempt] = {}
@@ -227,6 +229,8 @@ class Store:
     def failed(self, event: Failed, now: float) -> None:
         if event.job == self._survey_job:
             self.condition, self._survey_failure = Condition.BROKEN, (event.reason, now)
+            self.error = event.reason.message if event.reason.code is Code.DISK_ERROR else ""
+            self.evictor.stuck.clear()  # Their removals failed with the whole disk.
         elif event.job == self._tidy_job:
             # The account still includes whatever was not removed.
             self.condition = Condition.SOUND

@@ -137,6 +137,7 @@ class Planner:
             self.start_changed(old if isinstance(old, Start) else None, record if new else None, now)
         elif isinstance(record, Inventory):
             index.set_inventory(host := self._fleet.host(record.name), record.versions if new else (), now)
+            host.has_failed_store = bool(new and record.failure)
             if new and not record.versions and (old is None or not self._fleet.alive & host.bit):
                 self._newcomers.joined(host, now)
             if unlisted := {*record.remains, *record.latent}:

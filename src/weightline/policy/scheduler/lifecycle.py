@@ -251,7 +251,7 @@ class Lifecycle:
         elif holding.phase in (Phase.REJECTED, Phase.EXITED):
             reason = holding.reason or Reason(Code.STALLED, f"machine {machine.name} gave up the attempt")
             if reason.code is Code.DISK_ERROR:
-                self._faulty.failed(start, machine.name)
+                self._faulty.failed(start, machine.name, ())
             self._waiting.rejected(start, machine.name, reason)
         elif holding.phase is Phase.FETCHING and not start.fetched:
             self._cache.write(
@@ -273,7 +273,7 @@ class Lifecycle:
                 return
             reason = holding.reason or Reason(Code.SERVER_EXITED, f"the server on {machine.name} exited")
             if start.state is State.PLACED and reason.code in SERVER_FAULTS and not start.owner:
-                self._faulty.failed(start, machine.name)
+                self._faulty.failed(start, machine.name, start.gpus)
             cache.end(start, roster.fate_of(reason), reason)
         elif holding.reason and start.state is State.PLACED and start.placed_at:
             note_delay(cache, start, holding.reason, start.placed_at)

@@ -11,7 +11,7 @@ from weightline.policy.scheduler import machines
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.power_cuts import PowerCuts
 from weightline.records.deployments import DeletedDeployments
-from weightline.records.machines import Duty, Enrolment, Machine, Reprieve
+from weightline.records.machines import Duty, Enrolment, Inventory, Machine, Reprieve
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Presence
 from weightline.records.starts import Start, State
@@ -69,7 +69,9 @@ class Liveness:
         """Others of that cluster, of which its backup has no record."""
         self._restored_s = 0.0
         cache.listen(DeletedDeployments, self._restore_changed)
+        self._failed_stores: set[str] = set()
         cache.listen(Machine, self._changed)
+        cache.listen(Inventory, self._inventory_changed)
         cache.listen(Enrolment, self._enrolment_changed)
         cache.listen_unless_plain(self._start_changed)
 
@@ -139,17 +141,23 @@ class Liveness:
         notices = []
         if names := [name for name, heard_s in self._awaited.items() if heard_s < since]:
             notices.append(
-                f"the agent of {_some_of(names)} answers, but has not said what its disk "
+                f"the agent of {some_of(names)} answers, but has not said what its disk "
                 "holds, so it gets no starts; check whether that disk is slow or hangs"
+            )
+        if failed := self._failed_stores:
+            notices.append(
+                f"the store of {some_of(failed)} answers only with errors "
+                f"({self._cache.state.store_failure(min(failed))}), so it gets no starts and its copies "
+                "count as gone until it works again; check its drives"
             )
         if self._keyless:
             notices.append(
-                f"{_some_of(self._keyless)} must enrol again, since the catalog was restored into a new "
+                f"{some_of(self._keyless)} must enrol again, since the catalog was restored into a new "
                 "cluster; until then their servers count as running, so `declare-dead` any that is gone"
             )
         if self._locked_out:
             notices.append(
-                f"{_some_of(self._locked_out)} enrolled after the backup that was restored into this new "
+                f"{some_of(self._locked_out)} enrolled after the backup that was restored into this new "
                 "cluster, or may have come up since, and must enrol again before their servers are listed; "
                 "`declare-dead` and `forget` any that is gone"
             )
@@ -192,10 +200,13 @@ class Liveness:
             self._await_again(name)
         self._power_cuts.set_away(name, alive and self.is_away(name))
         self._planner.set_silent(name, silent)
+        _set_member(self._failed_stores, name, alive and bool(self._cache.state.store_failure(name)))
         on_duty = (
             machine is not None
             and machine.duty is Duty.ACTIVE
-            and not (machine.set_aside_until or machine.lost or name in self._cache.unloaded.machines)
+            and not (
+                self._cache.state.is_set_aside(name) or machine.lost or name in self._cache.unloaded.machines
+            )
         )
         usable = alive and reconciled and on_duty and not silent and name not in self._unconfirmed
         if usable != (name in self.usable):
@@ -279,6 +290,10 @@ class Liveness:
                 self._silent_since.pop(new.name, None)
             self.review(new.name)
 
+    def _inventory_changed(self, old: Inventory | None, new: Inventory | None) -> None:
+        if failed := next((each for each in (old, new) if each and each.failure), None):
+            self.review(failed.name)
+
     def _changed(self, old: Machine | None, new: Machine | None) -> None:
         if new:
             if old and old.incarnation != new.incarnation and self.is_silent(new.name):
@@ -318,7 +333,7 @@ def _silent_machine(start: Start | None) -> str | None:
     )
 
 
-def _some_of(names: Collection[str]) -> str:
+def some_of(names: Collection[str]) -> str:
     more = f" and {len(names) - NAMED_MACHINES} more" if len(names) > NAMED_MACHINES else ""
     return ", ".join(sorted(names)[:NAMED_MACHINES]) + more
 

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.faulty import without_gpus
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
 from weightline.records.commands import DeclareDead, DrainBy, EnrolMachine, ForgetMachines, SetDuty
@@ -65,6 +66,9 @@ def stop_awaiting(cache: SchedulerCache, name: str) -> None:
 
 def set_duty(cache: SchedulerCache, command: SetDuty) -> None:
     """A machine that drains takes no work already, so a cordon only sees that a reboot does not end that."""
+    if command.gpus:
+        _set_duty_of_gpus(cache, command)
+        return
     awaited = [name for name in command.machines if command.was_lost and is_only_enrolled(cache.state, name)]
     for name in awaited:
         cache.write(replace(cache.state.enrolments[name], duty=command.duty))
@@ -73,7 +77,27 @@ def set_duty(cache: SchedulerCache, command: SetDuty) -> None:
             cache.write(replace(machine, resumes=machine.resumes and Duty.CORDONED))
             continue
         deadline = machine.deadline if command.duty is Duty.DRAINING else None
+        machine = replace(machine, strikes=()) if command.duty is Duty.ACTIVE else machine
         cache.write(replace(machine, duty=command.duty, set_aside_until=0.0, deadline=deadline, resumes=None))
+
+
+def _set_duty_of_gpus(cache: SchedulerCache, command: SetDuty) -> None:
+    gpus, machines, changed = {*command.gpus}, cache.machines(command.machines), []
+    for machine in machines:
+        cordoned, strikes, devices = {*machine.cordoned_gpus}, machine.strikes, machine.spec.devices
+        if machine.spec.kubernetes:
+            message = f"Kubernetes picks the GPUs of {machine.name}, so take one out with its device plugin"
+            raise WeightlineError(Code.BAD_REQUEST, message)
+        if unknown := gpus - {*devices} - cordoned:
+            has = ", ".join(map(str, devices)) or "none"
+            raise WeightlineError(Code.BAD_REQUEST, f"{machine.name} has no GPU {min(unknown)}; it has {has}")
+        if command.duty is Duty.ACTIVE:
+            cordoned, strikes = cordoned - gpus, without_gpus(strikes, gpus)
+        else:
+            cordoned |= gpus
+        changed.append(replace(machine, cordoned_gpus=tuple(sorted(cordoned)), strikes=strikes))
+    for machine in changed:
+        cache.write(machine)
 
 
 def drain_by(cache: SchedulerCache, command: DrainBy) -> None:

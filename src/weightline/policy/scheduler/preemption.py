@@ -238,6 +238,10 @@ class Preemptions:
             if new.yields_to and new.name not in self._draining_since:
                 self._uncommitted[new.name] = None
             self._due[new.machine] = self._changed[new.machine] = None
+        elif new and new.standby and new.machine in self._involved:
+            self._due[new.machine] = (
+                None  # It may hold GPUs that another awaits, and now gives way to anybody.
+            )
 
 
 def _will_go(state: CatalogState, loser: Start, winner: Start) -> bool:

@@ -65,7 +65,7 @@ class Registrations:
         incarnation = max(machine.incarnation, command.incarnation, cache.revision) + 1
         if _is_other_host(machine.spec, command.spec):
             self._refused.pop(name, None)
-            machine = replace(machine, rival="", has_twin=None)
+            machine = replace(machine, rival="", has_twin=None, strikes=())
             if _may_run_on(machine.spec, command.spec):
                 starts = cache.state.starts_on[name].values()
                 placed = (each.name for each in starts if each.state is not State.QUEUED and not each.owner)

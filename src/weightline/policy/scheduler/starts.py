@@ -161,9 +161,9 @@ class Starts:
         if start.owner:
             # Kubernetes decides where a Pod runs.
             return True
-        return max(start.booked_gpus, default=-1) < machine.spec.gpus and self._planner.suits(
-            start.spec, machine.name
-        )
+        gpus = start.booked_gpus
+        has_gpus = max(gpus, default=-1) < machine.spec.gpus and machine.closed_gpus.isdisjoint(gpus)
+        return has_gpus and self._planner.suits(start.spec, machine.name)
 
     def attempt(self, start: Start, spot: Assignment, cause: str | None = None) -> Start:
         """The new attempt number voids any pin that an earlier machine holds or is about to take."""

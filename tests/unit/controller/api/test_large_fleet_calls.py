@@ -9,7 +9,7 @@ from weightline.controller.api import fleet
 from weightline.records.commands import SetDuty
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.views import MachinesBody
+from weightline.records.views import CordonBody
 
 NAMES = tuple(f"m{number}" for number in range(fleet.SLICE + 1))
 
@@ -34,7 +34,7 @@ class Leader:
                 raise WeightlineError(Code.UNKNOWN_MACHINE, name)
 
         api = SimpleNamespace(core=self, machine=machine, catch_up=AsyncMock(), pacer=AsyncMock())
-        await fleet.cordon(api, MachinesBody(names), key)
+        await fleet.cordon(api, CordonBody(names), key)
 
     async def cordon_as_0_5_0(self, names: tuple[str, ...], key: str) -> None:
         for first in range(0, len(names), 100):

@@ -2,7 +2,7 @@
 
 const OUT_OF_SERVICE = { silent: "trouble", dead: "trouble", cordoned: "held", draining: "held", "set aside": "aside" };
 const full = (colour) => ({ colour, level: 1 });
-const troubles = [["held", "Cordoned or draining"], ["trouble", "Silent, dead or a server fails"], ["aside", "Set aside"]];
+const troubles = [["held", "Cordoned or draining"], ["trouble", "Silent, dead or a server fails"], ["aside", "Set aside, or a GPU is"]];
 const away = ["trouble", "Silent or dead"];
 
 function working(work) {
@@ -14,6 +14,7 @@ function activity(machine) {
   if (machine.in_doubt) return full("trouble");
   if (machine.work.length) return working(machine.work[0]);
   if (machine.state !== "ready") return full(OUT_OF_SERVICE[machine.state]);
+  if (machine.set_aside_gpus?.length) return full("aside");
   if (machine.waiting || machine.reloading) return full("starting");
   return full(machine.running ? "running" : machine.has_others ? "other" : "idle");
 }

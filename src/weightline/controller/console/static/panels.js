@@ -12,7 +12,8 @@ const MOST_HOLDERS = 300;
 // The rate of the first bytes says little about the rest.
 const TIMED_SHARE = 0.02;
 
-const offersGpus = ({ state }) => state === "ready" || state === "set aside";
+const offersGpus = ({ state }) => state === "ready";
+const closedGpus = ({ cordoned_gpus = [], set_aside_gpus = [] }) => new Set([...cordoned_gpus, ...set_aside_gpus]).size;
 
 function versionLink(version, spec, ...children) {
   const current = version === chosen.version;
@@ -40,8 +41,9 @@ export function totals({ machines, further_members = 0 }, rates, waits) {
   const tile = (...given) => el(".card", ...parts(...given));
   const unready = ["silent", "dead", "set aside", "cordoned", "draining"].map((state) => inState(state) && `${count(inState(state))} ${state}`);
   const [running, doubted, waiting, reloading, standbys] = ["running", "in_doubt", "waiting", "reloading", "standbys"].map((key) => all(key, machines));
-  const busy = all("gpus") - all("free_gpus");
-  const unavailable = all("free_gpus") - all("free_gpus", machines.filter(offersGpus));
+  const closed = sum(alive, closedGpus);
+  const busy = all("gpus") - all("free_gpus") - closed;
+  const unavailable = closed + all("free_gpus") - all("free_gpus", machines.filter(offersGpus));
   const peak = Math.max(1, ...rates);
   const history = el(".history", ...rates.map((rate) => styled(el("span"), { height: `${(100 * rate) / peak}%` })));
   const failed = waits && sum(Object.values(waits.reasons), (starts) => starts);
@@ -184,6 +186,9 @@ export function summary(machine) {
     row(name(machine.name), dim(`rack ${machine.rack} · ${machine.state}`)),
     dim(phrases(plural(machine.running + machine.reloading + machine.in_doubt, "server"), machine.reloading && `${count(machine.reloading)} reloading`, machine.standbys && plural(machine.standbys, "standby"), machine.has_others && "used by others",
       offersGpus(machine) ? `${machine.free_gpus} of ${plural(machine.gpus, "GPU")} free` : `${plural(machine.gpus, "GPU")}, none available`)),
+    ...(machine.store_failure ? [el("span.failure", `its store has failed: ${machine.store_failure}`)] : []),
+    ...(machine.set_aside_gpus ?? []).map((gpu) => el("span.failure", `GPU ${gpu} is set aside`)),
+    ...(machine.cordoned_gpus ?? []).map((gpu) => el("span.warning", `GPU ${gpu} is cordoned`)),
     ...(machine.in_doubt ? [el("span.failure", `${plural(machine.in_doubt, "server")} not answering`)] : []),
     dim(`${plural(machine.copies, "copy", "copies")} · ${bytes(machine.used_bytes)} of ${bytes(machine.disk_bytes)}`),
     ...(machine.drain_by ? [dim(`to be empty by ${clock(machine.drain_by)}`)] : []),

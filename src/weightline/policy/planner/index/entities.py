@@ -91,6 +91,9 @@ class MachineEntry:
     level: int | None = None
     """Its free GPUs as the fleet's index has them; None while it takes no work."""
     busy_gpus: Mask = 0
+    closed_gpus: Mask = 0
+    """Its record's."""
+    has_failed_store: bool = False
     gpu_users: dict[int, int] = field(default_factory=dict)
     """Starts on each GPU. There can be two while the records of one commit are being applied."""
     pod_gpus: int = 0

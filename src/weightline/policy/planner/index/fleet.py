@@ -129,7 +129,11 @@ class Fleet:
                 self.alive ^= host.bit
                 self.size += sign
                 self.disk_bytes += sign * described.spec.disk_bytes
-        if old and machine and old.spec == machine.spec:
+        closed, host.closed_gpus = (
+            host.closed_gpus,
+            sum(1 << i for i in machine.closed_gpus) if machine else 0,
+        )
+        if old and machine and (old.spec, closed) == (machine.spec, host.closed_gpus):
             return
         for spec in [described.spec for described in (old, machine) if described]:
             self.registered ^= host.bit
@@ -164,7 +168,7 @@ class Fleet:
             self._count_idle_gpus(host)
         level, free_block = None, 0
         if host.usable and host.record:
-            free = free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus)
+            free = free_gpus(host, host.busy_gpus)
             level, free_block = len(free), largest_free_block(free)
         if free_block != host.free_block:
             for size in filter(None, (host.free_block, free_block)):
@@ -189,7 +193,7 @@ class Fleet:
             self.count_slots()
 
     def _count_idle_gpus(self, host: MachineEntry) -> None:
-        idle = free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus | mask_of(host.standbys))
+        idle = free_gpus(host, host.busy_gpus | mask_of(host.standbys))
         before, host.idle_gpus = host.idle_gpus, len(idle) if host.standbys else None
         for count in before, host.idle_gpus:
             if count is not None:

@@ -8,16 +8,19 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 from functools import lru_cache
 
-from weightline.policy.planner.index.entities import REMEMBERED
+from weightline.policy.planner.index.entities import REMEMBERED, MachineEntry
 from weightline.records.starts import Start
 
 FreeGpus = tuple[tuple[int, int], ...]
 """For each: its index in a start's `gpus`, and its device number."""
 
 
-def gpus_of(start: Start) -> int:
-    """How many GPUs a start takes on its machine. A Pod's has no indexes, since Kubernetes picks them."""
-    return (start.spec.gpus or 0) if start.owner else len(start.booked_gpus)
+def gpus_of(start: Start, closed: int = 0) -> int:
+    """How many GPUs a start takes on its machine, less those that have a bit in `closed`.
+
+    A Pod's has no indexes, since Kubernetes picks them.
+    """
+    return (start.spec.gpus or 0) if start.owner else sum(not closed >> gpu & 1 for gpu in start.booked_gpus)
 
 
 def mask_of(starts: Iterable[Start]) -> int:
@@ -25,9 +28,13 @@ def mask_of(starts: Iterable[Start]) -> int:
     return sum({1 << gpu for start in starts for gpu in start.gpus})
 
 
+def free_gpus(host: MachineEntry, busy: int) -> FreeGpus:
+    """Those that are in service, and whose index has no bit in `busy`."""
+    return _free_gpus(host.spec.gpus, host.spec.gpu_indexes, busy | host.closed_gpus)
+
+
 @lru_cache(REMEMBERED)
-def free_gpus(count: int, devices: tuple[int, ...], busy: int) -> FreeGpus:
-    """Takes a machine's `gpus` and `gpu_indexes`. `busy` has a bit for each index."""
+def _free_gpus(count: int, devices: tuple[int, ...], busy: int) -> FreeGpus:
     numbered = enumerate(devices if len(devices) == count else range(count))
     return tuple([(index, device) for index, device in numbered if not busy >> index & 1])
 

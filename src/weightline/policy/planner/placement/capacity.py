@@ -94,8 +94,8 @@ class Capacity:
         if deployment:
             kept = min(free, self._queue.entries[deployment].kept.get(machine, 0))
             free = max(kept, free - self._queue.reserved_on(machine, spec, deployment))
-        awaited = sum(host.gpu_users.get(gpu, 0) > 1 for start in leaving for gpu in start.booked_gpus)
-        return (free + sum(map(gpus_of, leaving)) - awaited) // need.gpus
+        awaited = sum(1 << gpu for gpu, users in host.gpu_users.items() if users > 1) if leaving else 0
+        return (free + sum(gpus_of(start, awaited | host.closed_gpus) for start in leaving)) // need.gpus
 
     def with_gpus_for(self, spec: StartSpec, deployment: str) -> list[str]:
         """The machines with enough free GPUs, and then those where enough would give way."""
@@ -112,5 +112,4 @@ class Capacity:
     def soundest_gpus(self, machine: str, count: int, failures: Mapping[int, int]) -> tuple[int, ...]:
         """Those of the machine's free GPUs that have had the fewest failures. There must be enough."""
         host = self._fleet.by_name[machine]
-        free = free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus)
-        return pick_soundest(free, count, failures)
+        return pick_soundest(free_gpus(host, host.busy_gpus), count, failures)

@@ -115,6 +115,8 @@ def _why_unusable(host: MachineEntry, need: Need) -> str:
         return "is dead"
     if machine.duty is not Duty.ACTIVE:
         return f"is {machine.duty}"
+    if host.has_failed_store:
+        return "is set aside, since its store has failed"
     return "is set aside" if machine.set_aside_until else "is silent or still reconciling"
 
 
@@ -232,7 +234,10 @@ FREE_GPUS = Rule(
         f"no {'other ' if need.avoided else ''}ready {_suited_machine(fleet, need)} has "
         f"{_free_gpus(need.gpus)}; stop some starts or add machines"
     ),
-    lambda host, need: f"has {_free_gpus(host.level or 0)}, and a replica needs {need.gpus}",
+    lambda host, need: (
+        f"has {_free_gpus(host.level or 0)}, and a replica needs {need.gpus}"
+        + f" ({host.closed_gpus.bit_count()} out of service)" * bool(host.closed_gpus)
+    ),
 )
 NOT_RESERVED = Rule(Code.NO_CAPACITY, _not_reserved, _reserved_refusal, _reserved_objection, "held_back")
 DISK_ROOM = Rule(

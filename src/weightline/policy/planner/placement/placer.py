@@ -195,12 +195,12 @@ class Placer:
 
 def _gpus_on(host: MachineEntry, count: int) -> tuple[int, ...]:
     """Spares the standbys that it can without breaking up a block of GPUs."""
-    spec, closed = host.spec, host.busy_gpus
+    closed = host.busy_gpus
     for standby in sorted(host.standbys, key=_dearest_first) if host.standbys else ():
-        left = free_gpus(spec.gpus, spec.gpu_indexes, closed | mask_of([standby]))
+        left = free_gpus(host, closed | mask_of([standby]))
         if len(left) >= count and largest_free_block(left) >= min(count, host.free_block):
             closed |= mask_of([standby])
-    return pick(free_gpus(spec.gpus, spec.gpu_indexes, closed), count)
+    return pick(free_gpus(host, closed), count)
 
 
 def _dearest_first(standby: Start) -> tuple[bool, int, str]:

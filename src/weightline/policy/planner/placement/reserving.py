@@ -11,7 +11,7 @@ from itertools import islice
 
 from weightline.policy.planner.index.entities import MachineEntry
 from weightline.policy.planner.index.fleet import Fleet
-from weightline.policy.planner.index.gpus import gpus_of
+from weightline.policy.planner.index.gpus import free_gpus, gpus_of
 from weightline.policy.planner.index.masks import Mask, members, without
 from weightline.policy.planner.index.rates import SAMPLED_MACHINES
 from weightline.policy.planner.placement import filters
@@ -80,7 +80,7 @@ class Reserving:
         search.stirred = 0
         # Others' copies would keep its disk full, so there it waits for the whole machine.
         roomy = [host for host in hosts if fleet.has_room(host, need.versions)]
-        gpus = {host.name: need.gpus if host in roomy else host.spec.gpus for host in hosts}
+        gpus = {host.name: need.gpus if host in roomy else len(free_gpus(host, 0)) for host in hosts}
         long_shots = (host.name for host in hosts if self._gpus_beside(host, need, None) < need.gpus)
         self._queue.set_awaited(entry, gpus, long_shots)
 
@@ -181,6 +181,6 @@ class Reserving:
         starts = self._state.starts_on[host.name].values()
         replicas = (each for each in starts if each.deployment and not each.is_dispensable)
         replicas = (each for each in replicas if not each.spec.gives_way_to(need.spec))
-        return host.spec.gpus - sum(
-            gpus_of(each) for each in replicas if deployment in (None, each.deployment)
+        return len(free_gpus(host, 0)) - sum(
+            gpus_of(each, host.closed_gpus) for each in replicas if deployment in (None, each.deployment)
         )

@@ -82,7 +82,7 @@ class StandingBy:
                 self._warmer.stalled[version] = self._warmer.stalled.get(version, 0) | host.bit
         if lacking:
             return AWAITS_COPY
-        idle = (free_gpus(h.spec.gpus, h.spec.gpu_indexes, h.busy_gpus | mask_of(h.standbys)) for h in hosts)
+        idle = (free_gpus(h, h.busy_gpus | mask_of(h.standbys)) for h in hosts)
         return [replace(spot, gpus=pick(gpus, need.gpus)) for spot, gpus in zip(spots, idle, strict=True)]
 
     def _unable_to_fetch(self, versions: Collection[VersionState]) -> Mask:

@@ -107,7 +107,7 @@ class Yielding:
             for gpu, starts in self._users(host).items()
             if all(start.spec.gives_way_to(need.spec) for start in starts)
         }
-        free = [index for index, _ in free_gpus(host.spec.gpus, host.spec.gpu_indexes, host.busy_gpus)]
+        free = [index for index, _ in free_gpus(host, host.busy_gpus)]
 
         def freed_by(losers: list[Start]) -> list[int]:
             names = {start.name for start in losers}
@@ -123,7 +123,7 @@ class Yielding:
             if len(freed_by(rest := [start for start in losers if start is not spared])) >= need.gpus:
                 losers = rest
         busy = without((1 << host.spec.gpus) - 1, sum(1 << gpu for gpu in freed_by(losers)))
-        return pick(free_gpus(host.spec.gpus, host.spec.gpu_indexes, busy), need.gpus)
+        return pick(free_gpus(host, busy), need.gpus)
 
     def machine_changed(self, host: MachineEntry) -> None:
         if any(start.spec.preemptible for start in self._state.starts_on.get(host.name, {}).values()):
@@ -163,10 +163,11 @@ class Yielding:
         for start in self._state.starts_on.get(host.name, {}).values():
             for gpu in () if start.is_dispensable else start.booked_gpus:
                 users[gpu].append(start)
+        in_service = dict(free_gpus(host, 0)) if users else {}
         return {
             gpu: starts
             for gpu, starts in users.items()
-            if gpu < host.spec.gpus and all(self._can_go(start, host) for start in starts)
+            if gpu in in_service and all(self._can_go(start, host) for start in starts)
         }
 
     def _can_go(self, start: Start, host: MachineEntry) -> bool:

@@ -276,7 +276,7 @@ class Failures:
 
     def _excused(self, deployment: Deployment) -> int:
         """How many failures to put down to machines, since the release runs or can be tried elsewhere."""
-        machines, failed_on = self._cache.state.machines, deployment.failed_on
+        state, failed_on = self._cache.state, deployment.failed_on
         tried = {*failed_on, *deployment.unsound}
         live = self._live(deployment, deployment.spec)
         if not any(
@@ -286,7 +286,7 @@ class Failures:
         in_use = [
             count
             for name, count in failed_on.items()
-            if name not in deployment.unsound and not (name in machines and machines[name].set_aside_until)
+            if name not in deployment.unsound and not state.is_set_aside(name)
         ]
         # Failures on several machines are the release's, but one broken machine must not tip the balance.
         blamed = sum(in_use) - max(in_use) + 1 if len(in_use) >= HALT_AFTER_FAILURES else 0

@@ -127,8 +127,9 @@ class Room:
 
     def _is_back_soon(self, name: str) -> bool:
         """Whether it takes no starts only because it has yet to report, or has just fallen silent."""
-        liveness, machine = self._context.liveness, self._context.cache.state.machines.get(name)
-        if machine is None or machine.dead or machine.duty is not Duty.ACTIVE or machine.set_aside_until:
+        liveness, state = self._context.liveness, self._context.cache.state
+        machine = state.machines.get(name)
+        if machine is None or machine.dead or machine.duty is not Duty.ACTIVE or state.is_set_aside(name):
             return False
         return name not in liveness.usable and liveness.given_up_s(name) is None
 
@@ -144,7 +145,8 @@ class Room:
             # It may take starts again soon, as when it has yet to report to a new leader.
             record = self._context.cache.state.machines.get(machine)
             return (min(free, most * width) if record and not record.dead else 0), 0
-        coming = sum(map(gpus_of, stopping))
+        closed = sum(1 << gpu for gpu in self._context.cache.state.machines[machine].closed_gpus)
+        coming = sum(gpus_of(start, closed) for start in stopping)
         paid_for = -(-(free + coming) // width) if width else len(stopping)
         replicas = min(most, paid_for, self.slots(spec, machine, stopping))
         return max(min(free, replicas * width), replicas * width - coming), replicas

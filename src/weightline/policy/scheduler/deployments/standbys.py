@@ -202,8 +202,10 @@ class Standbys:
             and each.spec.level >= STANDBYS_LEVEL
             and context.liveness.given_up_s(each.name) is None
             and context.planner.suits(start.spec, each.name)
+            and each.closed_gpus.isdisjoint(member.gpus)
+            and not self._cache.state.store_failure(each.name)
             and not start.serves_an_outside_server(each.spec.default_runtime)
-            for each in self._machines_of(start)
+            for member, each in zip(self._cache.state.bookings(start), self._machines_of(start), strict=True)
         )
 
     def _reloads(self, start: Start) -> bool:

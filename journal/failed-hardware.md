@@ -1,0 +1,44 @@
+# Dead drives and bad GPUs
+
+## The problem
+
+A model that ran a fleet through hardware faults found two gaps. A machine whose file system answered only `EIO` stayed
+`ready`, kept its custody and was never named. And a GPU on which every server crashed was offered again and again: strikes
+were kept for whole machines, and any success on one of its other GPUs wiped them. Where no other GPU was free, the whole
+machine was set aside instead.
+
+## Stores
+
+| Option | Why not, or why |
+|---|---|
+| Count failed jobs | An idle machine has none, and one bad block fails many |
+| A probe with its own state in the agent | It would repeat the state of a store that cannot be listed, which already drops its copies, keeps its servers and tries again every 5 s |
+| **A probe that is part of the survey** | Chosen. A watcher runs it every 10 s, and on a failure merely asks for a survey |
+
+The probe fails only if a write fails, and not for lack of room, and none of eight records can be read past the page cache.
+It syncs only after some failure, since a sync every 10 s would wait behind a fetch's write-back. The verdict travels in the
+inventory, which is committed already, so it needed no record and no timer in the leader.
+
+## GPUs
+
+Strikes are a field of the machine's record, and `Machine.closed_gpus` is a pure function of it. The planner applies that
+in `free_gpus`, through which every choice of GPUs goes. The hard part was the evidence.
+
+| Rule | What goes wrong |
+|---|---|
+| The machines' rule: the release runs elsewhere now | A runtime that is edited breaks every new server while the old ones vouch for it. This also set good machines aside, so their rule now lapses once three have failed since the release last came up |
+| Three different models fail, and their runtime works elsewhere | Three models that are too large for one GPU look the same. Rejected on paper |
+| The release comes up elsewhere afterwards | A model that crashes after 5 s vouches for itself, as does one that fails half of the time, or only on small GPUs |
+| **The same, but lasting twice as long, on a machine of the same kind, and four more times for each other failing place** | Chosen |
+
+That rule is slow where each model starts rarely: three strikes may wait long for their witnesses. So a GPU with three
+unproven strikes is used last in the whole fleet, which costs nothing if it is good. The proof is committed with the
+strike, because the witness may have stopped by the time of the third.
+
+A machine's strikes stay in the leader's memory. They come within seconds, so a new leader soon has them again.
+
+## What the simulation found
+
+A deployment's priority rose and its count fell in one commit, so that a replica whose GPU another start awaited became a
+standby. Nothing looked at that machine until the next sweep, and the start waited behind a standby for half a second. And
+removals that had failed with a whole drive were not tried again for ten minutes after it was back, so it had no room.

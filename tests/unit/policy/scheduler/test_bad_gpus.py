@@ -1,0 +1,215 @@
+"""A GPU on which servers keep failing is set aside, as is one that is cordoned, and the rest go on."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.policy.scheduling import Fleet
+from weightline.policy.scheduler import faulty
+from weightline.records import commands
+from weightline.records.machines import Duty, Inventory
+from weightline.records.reasons import Code
+from weightline.records.starts import Start, StartSpec, State
+
+
+def fleet_of(machines: int, gpus: int = 4) -> Fleet:
+    fleet = Fleet(machines, gpus)
+    fleet.publish("a:1", "b:1", "c:1")
+    return fleet
+
+
+def ask(fleet: Fleet, count: int = 1, version: str = "a:1", **spec: object) -> list[Start]:
+    starts = fleet.submit(commands.CreateStarts("key", StartSpec(version, **spec), count)).starts
+    fleet.run(2)
+    return list(map(fleet.latest, starts))
+
+
+def stop(fleet: Fleet, starts: list[Start]) -> None:
+    fleet.submit(commands.StopStarts(tuple(start.name for start in starts)))
+    fleet.run(1)
+
+
+def churn(fleet: Fleet, rounds: int, wait_s: float = 0) -> None:
+    """Fills every GPU, and empties them again."""
+    for _ in range(rounds):
+        starts = ask(fleet, sum(each.spec.gpus for each in fleet.catalog.machines.values()))
+        fleet.run(wait_s)
+        stop(fleet, starts)
+
+
+def aside(fleet: Fleet) -> dict[str, object]:
+    machines = fleet.catalog.machines.values()
+    return {m.name: found for m in machines if (found := "all" if m.set_aside_until else m.set_aside_gpus)}
+
+
+def set_duty(fleet: Fleet, duty: Duty, *gpus: int, machine: str = "m0") -> commands.Outcome:
+    return fleet.submit(commands.SetDuty((machine,), duty, gpus=gpus))
+
+
+def on_bad_gpu(start: Start) -> bool:
+    return start.machine == "m0" and 3 in start.gpus
+
+
+@pytest.fixture
+def struck() -> Fleet:
+    """GPU 3 of m0 is set aside."""
+    fleet = fleet_of(3)
+    fleet.breaks = on_bad_gpu
+    churn(fleet, 4)
+    return fleet
+
+
+@pytest.mark.parametrize("lives_s", [None, 3])
+def test_a_bad_gpu_is_set_aside_and_named_although_leaders_change_and_the_rest_go_on(lives_s):
+    fleet = fleet_of(3)
+    fleet.breaks = lambda start: on_bad_gpu(start) and (not lives_s or fleet.age_s(start) > lives_s)
+    for _ in range(8):
+        churn(fleet, 1, wait_s=8)
+        fleet.fail_over()
+        fleet.run(1)
+    assert aside(fleet) == {"m0": (3,)}
+    assert "GPU 3 of m0" in fleet.scheduler.notices(fleet.now)[0]
+    assert sum(start.state is State.FAILED for start in fleet.ended.values()) <= 4
+    assert [start.state for start in ask(fleet, 12)] == [State.RUNNING] * 11 + [State.REFUSED]
+
+
+def test_a_machine_whose_only_free_gpu_is_bad_stays_in_use():
+    fleet = fleet_of(2)
+    fleet.breaks = on_bad_gpu
+    elsewhere = [start for start in ask(fleet, 8) if start.machine == "m1"]
+    for _ in range(3):
+        ask(fleet)
+    assert not aside(fleet)
+    stop(fleet, elsewhere[:1])
+    assert ask(fleet)[0].state is State.RUNNING
+    assert aside(fleet) == {"m0": (3,)}
+
+
+def test_a_gpu_that_has_failed_several_untried_releases_is_used_last_until_they_run_elsewhere():
+    fleet = fleet_of(2)
+    others = ask(fleet, 4, machine="m1")
+    ask(fleet, 3, machine="m0")
+    fleet.breaks = on_bad_gpu
+    releases = [{"version": "b:1"}, {"version": "c:1"}, {"version": "c:1", "runtime": "checksum"}]
+    for release in releases:
+        assert ask(fleet, **release)[0].state is State.FAILED
+    stop(fleet, others)
+    assert not aside(fleet) and fleet.scheduler._faulty.suspects(StartSpec("a:1", 1)) == ["m0"]
+    for release in releases:
+        ask(fleet, **release)
+    assert aside(fleet) == {"m0": (3,)}
+
+
+@pytest.mark.parametrize("lives_s", [None, 5])
+@pytest.mark.parametrize("free_gpus", [1, 2, 9])
+def test_a_release_that_breaks_while_its_old_servers_run_sets_nothing_aside(free_gpus, lives_s):
+    """As when its runtime is edited. It works again in the end."""
+    fleet = fleet_of(4)
+    starts = ask(fleet, 16)
+    stop(fleet, sorted(starts, key=lambda start: (start.gpus, start.machine))[:free_gpus])
+    fleet.breaks = lambda s: (
+        s.name not in {each.name for each in starts} and (not lives_s or fleet.age_s(s) > lives_s)
+    )
+    for _ in range(6):
+        ask(fleet, free_gpus)
+        fleet.run(6)
+        assert not aside(fleet)
+    fleet.breaks = lambda _: False
+    ask(fleet, max(1, free_gpus - 1))
+    fleet.run(20)
+    assert not aside(fleet)
+
+
+def test_a_release_that_fails_on_one_kind_of_machine_sets_no_gpu_aside():
+    fleet = fleet_of(1, 8)
+    fleet.spec = replace(fleet.spec, labels={"gpu": "small"})
+    fleet.join("small")
+    ask(fleet, 7, "b:1", machine="small")
+    fleet.breaks = lambda start: start.machine == "small" and start.spec.version == "a:1"
+    churn(fleet, 6)
+    assert not aside(fleet)
+
+
+def test_a_release_that_fails_at_random_sets_no_gpu_aside():
+    fleet, fates = fleet_of(3), {}
+    rng = fleet.scheduler._rng
+    fleet.breaks = lambda start: fates.setdefault(start.name, rng.random() < 0.5)
+    for _ in range(30):
+        churn(fleet, 1)
+        assert not any(machine.set_aside_gpus for machine in fleet.catalog.machines.values())
+
+
+def test_at_most_a_third_of_the_gpus_are_set_aside(monkeypatch):
+    monkeypatch.setattr(faulty, "WITNESSES_A_FAILURE", 0)
+    fleet = fleet_of(3)
+    fleet.breaks = lambda start: start.gpus[0] >= 2
+    churn(fleet, 8)
+    assert sum(len(machine.set_aside_gpus) for machine in fleet.catalog.machines.values()) == 4
+
+
+@pytest.mark.parametrize("how", ["uncordon", "uncordon --gpu", "reboot", "a day", "restart"])
+def test_a_gpu_that_is_set_aside_comes_back(struck, how):
+    assert aside(struck) == {"m0": (3,)}
+    if how.startswith("uncordon"):
+        set_duty(struck, Duty.ACTIVE, *[3] * how.endswith("gpu"))
+    struck.now += faulty.PROVEN_STRIKE_S * (how == "a day")
+    for host_id in {"reboot": "12", "restart": "11"}.get(how, ""):
+        struck.spec = replace(struck.spec, host_id=host_id)
+        struck.silence("m0")
+        struck.reboot("m0")
+    struck.run(1)
+    assert bool(aside(struck)) == (how == "restart")
+
+
+def test_a_cordon_names_a_device_and_outlasts_the_machines_own():
+    fleet = fleet_of(0)
+    fleet.spec = replace(fleet.spec, gpus=2, gpu_indexes=(4, 6))
+    fleet.join("m0")
+    assert "it has 4, 6" in set_duty(fleet, Duty.CORDONED, 4, 1).refusal.message
+    set_duty(fleet, Duty.CORDONED, 4)
+    for duty in (Duty.DRAINING, Duty.ACTIVE):
+        set_duty(fleet, duty)
+    assert [start.gpus for start in ask(fleet, 2)] == [(1,), ()]
+    set_duty(fleet, Duty.ACTIVE, 4)
+    assert ask(fleet)[0].gpus == (0,)
+
+
+def test_a_queued_start_leaves_a_gpu_that_is_cordoned_and_a_running_one_stays():
+    fleet = fleet_of(1)
+    (running,) = ask(fleet)
+    fleet.stuck.add("m0")
+    (queued,) = ask(fleet)
+    set_duty(fleet, Duty.CORDONED, *running.gpus, *queued.gpus)
+    fleet.stuck.clear()
+    fleet.run(3)
+    assert sorted(start.gpus for start in fleet.running()) == [(0,), (2,)]
+
+
+def test_nobody_is_preempted_for_a_cordoned_gpu():
+    fleet = fleet_of(1, 2)
+    ask(fleet, 2, preemptible=True)
+    set_duty(fleet, Duty.CORDONED, 0)
+    assert ask(fleet, gpus=2, priority=5)[0].reason.code is Code.NO_CAPACITY
+    assert ask(fleet, priority=5)[0].booked_gpus == (1,)
+
+
+def test_a_roll_stops_no_replica_for_a_gpu_that_it_could_not_use_again():
+    fleet = fleet_of(1, 2)
+    fleet.scale(StartSpec("a:1", 1), 2)
+    fleet.run(5)
+    set_duty(fleet, Duty.CORDONED, 0, 1)
+    fleet.scale(StartSpec("b:1", 1), 2, max_unavailable=1)
+    fleet.run(60)
+    assert len(fleet.running("a:1")) == 2
+
+
+def test_a_machine_with_a_failed_store_is_named_and_gets_no_starts_until_it_works():
+    fleet = fleet_of(1)
+    listing = Inventory("m0", fleet.catalog.machines["m0"].incarnation, 10**6, (), "/")
+    fleet.scheduler.hear(replace(listing, partial=True, failure="Input/output error"), fleet.now)
+    fleet.run(1)
+    fleet.fail_over()
+    fleet.run(1)
+    assert "m0 answers only with errors (Input/output error)" in fleet.scheduler.notices(fleet.now)[0]
+    assert ask(fleet)[0].state is State.REFUSED
+    fleet.scheduler.hear(replace(listing, sequence=10**6 + 1), fleet.now)
+    assert ask(fleet)[0].state is State.RUNNING and not fleet.scheduler.notices(fleet.now)
