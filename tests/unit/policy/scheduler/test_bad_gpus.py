@@ -119,6 +119,30 @@ def test_a_release_that_breaks_while_its_old_servers_run_sets_nothing_aside(free
     assert not aside(fleet)
 
 
+def test_old_servers_vouch_for_no_release_that_now_fails_on_many_machines():
+    fleet = fleet_of(6, 1)
+    (old,) = ask(fleet)
+    fleet.breaks = lambda start: start.name != old.name
+    for _ in range(5):
+        ask(fleet, 5)
+        assert not aside(fleet)
+
+
+def test_one_success_after_an_outage_proves_nothing_against_the_gpus_that_it_hit():
+    fleet = fleet_of(3)
+    starts = ask(fleet, 12)
+    hit, spared = (
+        [s for s in starts if s.gpus == (0,) and (s.machine == "m2") == m2] for m2 in (False, True)
+    )
+    stop(fleet, hit)
+    fleet.breaks = lambda start: start.name not in {each.name for each in starts}
+    for _ in range(3):
+        ask(fleet, 2)
+    fleet.breaks = lambda _: False
+    stop(fleet, spared)
+    assert ask(fleet)[0].machine == "m2" and not aside(fleet)
+
+
 def test_a_release_that_fails_on_one_kind_of_machine_sets_no_gpu_aside():
     fleet = fleet_of(1, 8)
     fleet.spec = replace(fleet.spec, labels={"gpu": "small"})
