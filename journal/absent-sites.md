@@ -53,6 +53,12 @@ A first draft checked that an absent site had retired no newer tag in each conse
 
 The judge first missed the loss of a round's rulings. A controller's first import reads every list at the origin anyway, so the simulation now has each controller catch up first.
 
+Reading the result against its neighbours found two more faults. A drill could use nothing that its site had not marked, since it may write no mark. And beside a mirror that refused writes, each try at a round left an object at the origin.
+
+## On real processes
+
+Of 20 sites that were 80 ms apart, 5 were killed. One of those had started a tag, and another had read one. `retain --last 2` then purged 16 of the 18 older tags, and spared those two with the sites' names. It has not been run among 100.
+
 ## What it costs, and what is left
 
 - A cold start of a version whose mark has ended takes one round trip that it did not. A mark therefore lasts a day.

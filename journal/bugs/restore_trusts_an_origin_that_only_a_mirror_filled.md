@@ -6,7 +6,7 @@
 
 **Cause.** Only `mirror promote` asked whether the lists were a mirror's. A list at the origin proves nothing, since restored controllers write theirs at once.
 
-**Fix.** The leader of an open catalog leaves an empty object, `clusters/ID/listed.EPOCH`, once the origin has its list. An emptied origin lacks it, and a promoted one has another epoch. Without it a restored catalog with mirrors starts nothing, and names the time of the mirror's last list. `--force` writes the object. A mirror's lists now have folders of their own, so that time outlasts the promotion.
+**Fix.** The leader of an open catalog leaves an empty object, `clusters/ID/listed.EPOCH`, once the origin has its list. An emptied origin lacks it, and a promoted one has another epoch. Without it a restored catalog of which a mirror has a list starts nothing, and names the time of the mirror's last list. `--force` writes the object. A mirror's lists now have folders of their own, so that time outlasts the promotion.
 
 **Test.** `a_restore_on_an_emptied_origin_says_what_it_may_undo` and `so_does_a_site_that_is_restored_after_a_promotion` in `tests/support/simulation/store_stories.py`.
 

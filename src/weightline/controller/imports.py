@@ -194,14 +194,14 @@ class Imports:
         Returns the number of the next round. Each side writes before it reads: see `Absentees.excuse`.
         """
         core, ledgers = self._core, [Ledger(store, self.seat) for store in stores]
-        known = [each.latest for each in await in_parallel(Ledger.rounds, ledgers)]
-        number = 1 + max(core.recovery.facts.import_round, *known)
+        known = await in_parallel(Ledger.rounds, ledgers)
+        number = 1 + max(core.recovery.facts.import_round, *(each.latest for each in known))
         if not all(await in_parallel(lambda ledger: ledger.open(number), ledgers)):
             raise WeightlineError(Code.CATALOG_UNAVAILABLE, "another round has begun meanwhile")
         if set[str]().union(*await in_parallel(Ledger.unexplained_bars, ledgers)) - self._bars:
             await asyncio.sleep(CONSENT_S)
         rulings = [each for some in await in_parallel(Ledger.rulings, ledgers) for each in some]
-        if not all(known):  # It is new to the fleet, or a store is new or has lost its bars.
+        if not all(each.whole for each in known):  # It or a store is new, or that has lost its bars.
             lists = (await core.recovery.lists_at_origin()).values()
             rulings += [each for _, each in ruled_by_others(self._sites, lists) if each.binding]
         await core.names.hearsay.record_rulings(rulings)
@@ -221,14 +221,11 @@ class Imports:
         others = {
             name: Ledger(core.origin, seat_of(state.sites[name])) for name in nearest_trusted(self._sites)
         }
-        was_set_back = present and (await Ledger(core.origin, seat).rounds()).latest < present.number
-        if was_set_back or self.borrowers("") is None:
-
-            async def void(ledger: Ledger) -> None:
-                await ledger.open((await ledger.rounds()).latest + 1)
-
+        ledgers = [Ledger(store, seat) for store in stores]
+        at_origin, *_ = await in_parallel(Ledger.rounds, ledgers)
+        if (present and at_origin.latest < present.number) or self.borrowers("") is None:
             # Their marks or loans may be lost, so each counts as having all until it has said what it has.
-            await in_parallel(void, others.values())
+            await in_parallel(Ledger.open, others.values())
         number = await self.end_round(stores)
         lent = {site for mark in state.import_marks.values() for site in mark.lent}
         rounds = {
@@ -243,9 +240,9 @@ class Imports:
         had = Had(scope, frozenset(core.recovery.saver_ids()), idle)
         if core.catalog.generation == generation:
             await core.recovery.secure()
-            ledgers = [Ledger(store, seat) for store in stores]
-            await in_parallel(lambda ledger: ledger.complete(number, had), ledgers)
-            await in_parallel(lambda ledger: ledger.delete_before(number), ledgers)
+            for ledger in ledgers:
+                await ledger.complete(number, had)
+                await ledger.delete_before(number)
 
 
 @contextmanager

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from weightline.etcd.lasting import Lasting
+from weightline.etcd.lasting import Lasting, is_drill
 from weightline.etcd.restored_deployments import detached_among, doubted_among, restored_deployments
 from weightline.policy.scheduler.roles import in_role
 from weightline.policy.sites import membership
@@ -15,6 +15,7 @@ from weightline.policy.sites.quorum import scopes_of
 from weightline.policy.state import CatalogState
 from weightline.records.attachments import Attachment, Binding
 from weightline.records.catalog import Change, Deletion
+from weightline.records.imports import ImportRound
 from weightline.records.machines import Duty, Enrolment, Inventory, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.rulings import Ruling, with_revocations
@@ -59,6 +60,8 @@ def reconcile(
     yield from membership.changes_for(state.sites, facts.sites)
     standing = with_revocations(facts.standing, state.tokens, scopes_of(state.sites) + scopes_of(facts.sites))
     yield from filter(None, map(state.news_in, standing))
+    if is_drill(facts.cluster):  # It can mark nothing, and no other site waits for it.
+        yield from (Deletion(ImportRound, name) for name in state.import_rounds)
     # A lost write may have used one up.
     yield from (Deletion(Invitation, name) for name in state.invitations)
     for start in state.starts.values():

@@ -57,8 +57,14 @@ class Ledger:
         whole = max((each for each in numbered if not each[1].endswith(".open")), default=(0, ""))
         return Rounds(max(numbered, default=(0, ""))[0], *whole)
 
-    async def open(self, number: int) -> bool:
-        return await self._bucket.create(f"{self._folder}/rounds/{number}.open", b"")
+    async def open(self, number: int = 0) -> bool:
+        """That round, or else the next. It replaces one that never became whole, so no tries pile up."""
+        before = await self.rounds()
+        number = number or before.latest + 1
+        is_new = await self._bucket.create(f"{self._folder}/rounds/{number}.open", b"")
+        if before.whole < before.latest < number:
+            await self._bucket.delete(f"{self._folder}/rounds/{before.latest}.open")
+        return is_new and before.latest < number
 
     async def complete(self, number: int, had: Had) -> None:
         name = f"{number}.whole-{blake3(content := msgpack.encode(had)).hexdigest(16)}"

@@ -9,10 +9,12 @@ from unittest.mock import patch
 import pytest
 
 from tests.support.simulation.absences import IDLE_S, QUIET_S, Absences
+from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.world import play
 from weightline.controller import imports
 from weightline.controller.api import retention, versions
 from weightline.origin import layout
+from weightline.records.commands import WarmVersion
 from weightline.records.reasons import WeightlineError
 from weightline.records.retention import USE_GRAIN_S
 
@@ -278,6 +280,43 @@ async def a_rule_spares_what_an_absent_site_has_used_lately(w: Absences) -> None
     await w.retain(w.a, 1, used_within_s=45)
     await asyncio.sleep(QUIET_S)
     assert w.has_files(used) and not w.has_files(unused)
+
+
+@story
+async def a_drill_and_an_heir_use_what_the_site_had_not_marked(w: Absences) -> None:
+    name, backup = await w.publish_one(), await w.e.back_up()
+    await (drill := SimulatedSite("drill", w.fleet)).open()
+    await drill.restore(backup, drill=True)
+    await w.deploy(drill, name)
+    await w.e.call(lambda api: api.core.origin.leave_note(name, api.core.catalog.cluster))
+    w.e.kill()
+    await (heir := SimulatedSite("heir", w.fleet)).open()
+    await heir.restore(backup, take_over=True)
+    await w.deploy(heir, name)
+
+
+@story
+async def a_site_that_is_cut_off_can_use_what_it_has_long_held(w: Absences) -> None:
+    await w.e.add_machine()
+    await w.e.submit(WarmVersion(name := await w.publish_one(), 1, keep=False))
+    await w._until(lambda: not w.e.state.holders.get(name) and "no copy")
+    await _age(w)
+    await w.away(w.e)
+    await w.stays(name, "site e has imported it")
+    await w.deploy(w.e, name)
+
+
+@story
+async def tries_at_a_round_do_not_pile_up_beside_a_full_mirror(w: Absences) -> None:
+    async def refuse(*_: object, **__: object) -> None:
+        await asyncio.sleep(0.2)
+        raise PermissionError("the mirror is full")
+
+    await w._add_mirror(w.a)
+    w.mirror.put_async = refuse
+    await asyncio.sleep(3 * QUIET_S)
+    assert 0 < sum("/e/0/rounds/" in key for key in w.store.objects) <= 4
+    await w.deploy(w.e, await w.publish_one())
 
 
 @story
