@@ -275,7 +275,12 @@ async def _promote_and_retire(world: WithMirror, a: SimulatedSite) -> bytes:
     backup, world.store.is_away = await a.back_up(), True
     await _promote(a)
     await asyncio.sleep(10)
-    await _retire(a, "m:1")
+    for is_last in (False, False, True):  # The new origin is slow at times, and the answer says to retry.
+        try:
+            await _retire(a, "m:1")
+            break
+        except WeightlineError as error:
+            assert error.reason.cause == "not_yet_lasting" and not is_last, error
     world.store.is_away, world.mirror.is_away = False, True
     return backup
 
