@@ -850,6 +850,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [refusal_hides_a_rolls_claim](bugs/refusal_hides_a_rolls_claim.md) | A refusal said that no GPU was free, while a roll kept one |
 | [refused_purge_takes_effect](bugs/refused_purge_takes_effect.md) | A purge that was refused took effect |
 | [guest_misses_an_outside_purge](bugs/guest_misses_an_outside_purge.md) | A guest showed a deleted version as saved |
+| [restarted_controller_vouches_for_its_former_agents](bugs/restarted_controller_vouches_for_its_former_agents.md) | A restarted controller vouched for its former agents |
 | [team_takes_the_route_of_a_deployment](bugs/team_takes_the_route_of_a_deployment.md) | A team's deployment got the requests of another deployment |
 | [new_lab_meets_a_taken_port](bugs/new_lab_meets_a_taken_port.md) | A new lab failed on a port that it had claimed |
 | [simulation_asked_a_metadata_service](bugs/simulation_asked_a_metadata_service.md) | A simulation asked the cloud's metadata address |

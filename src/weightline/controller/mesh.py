@@ -112,7 +112,8 @@ class Mesh:
         if earlier := self._inbound.get(name):
             earlier.close()
         self._inbound[name] = channel
-        self._heard_s[name] = self._clock.awake_s
+        # It is not heard before its first message, which says which of its former agents it still has.
+        self._heard_s.setdefault(name, -math.inf)
         channel.decoder = DECODER
         channel.on_message = lambda message: self._receive(name, message)
         channel.on_close = lambda: self._drop(self._inbound, name)

@@ -13,9 +13,9 @@ from tests.support.simulation.referee import Referee
 from tests.support.simulation.world import MB, World, play
 from weightline.controller.api.attached import summary
 from weightline.records import commands
-from weightline.records.attachments import Binding, Stage, Target
+from weightline.records.attachments import Attachment, Binding, Stage, Target
 from weightline.records.catalog import Change, Deletion
-from weightline.records.loads import Goal, LoadKey, Step, Wanted
+from weightline.records.loads import HOOK_REFUSED, Goal, LoadKey, Step, Wanted
 from weightline.records.reports import Report
 from weightline.records.starts import StartSpec, State
 
@@ -117,10 +117,10 @@ class AttachmentWorld(World):
 
     async def _converge(self) -> None:
         goal = "every server has what is attached to it, and nothing else"
-        await self._until(goal, lambda: self._is_as_asked() or self._damaged())
-        while damaged := self._damaged():
-            await self._insist(commands.StopStarts(damaged))
-            await self._until(goal, lambda: self._is_as_asked() or self._damaged())
+        await self._until(goal, lambda: self._is_as_asked() or self._remedies())
+        while remedies := self._remedies():
+            await self._insist(remedies[0])
+            await self._until(goal, lambda: self._is_as_asked() or self._remedies())
         if self._poisoned:
             await self._poison()
         await super()._converge()
@@ -152,6 +152,20 @@ class AttachmentWorld(World):
                     if any(key[0] == POISON and x.step is Step.LOADED for key, x in server.loads.items()):
                         self.referee.harmed.add(agent.name)
                         agent.end_server(id)
+
+    def _remedies(self) -> list[commands.Command]:
+        """What the manual leaves to an operator."""
+        stops = [commands.StopStarts(damaged)] if (damaged := self._damaged()) else []
+        held_back = filter(self._is_held_back, self.referee.state.attachments.values())
+        return [*stops, *(commands.Attach(x.target, x.alias, x.version, x.replicas) for x in held_back)]
+
+    def _is_held_back(self, wish: Attachment) -> bool:
+        """The replica that refused a new version has gone, and each of the others keeps the old one."""
+        bindings = self.referee.state.bindings_of.get(wish.name, {}).values()
+        keeping = {x.start for x in bindings if x.version != wish.version and x.stage is Stage.ATTACHED}
+        is_refused = wish.reason is not None and wish.reason.cause == HOOK_REFUSED and not wish.proven
+        new = [x for x in bindings if x.version == wish.version]
+        return bool(is_refused and new) and all(x.stage is Stage.STAGING and x.start in keeping for x in new)
 
     def _damaged(self) -> tuple[str, ...]:
         """The plain starts that never serve again, and whose reason tells their owner to stop them."""
