@@ -2,7 +2,9 @@
 
 import asyncio
 import itertools
+import json
 import multiprocessing
+import os
 import re
 import shutil
 import tempfile
@@ -30,6 +32,7 @@ from weightline.lab.cuts.switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.net.channel import Channel, connect
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
+from weightline.origin import layout
 from weightline.records.commands import SaveVersion
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.reasons import WeightlineError
@@ -58,6 +61,9 @@ class Fleet:
         return rng.randint(8, 140) * 10**9
 
     def before_machines_join(self) -> None:
+        self.cluster.fault("kill", "origin")
+        _stock(self.cluster.layout.disk("origin") / "objects", self.sizes)
+        self.cluster.fault("restart", "origin")
         asyncio.run(_save_versions(self))
 
     def __post_init__(self) -> None:
@@ -191,6 +197,33 @@ def light_fleet(
         shutil.rmtree(cluster.layout.root)
 
 
+def _stock(objects: Path, sizes: dict[str, int]) -> None:
+    """Gives the origin what publishing would, so that the leader's audit finds nothing missing.
+
+    A version's files are one sparse object, and its other objects are links to its claim.
+    """
+
+    def path(key: str) -> str:
+        return f"{objects}/{key.replace('/', ',')}"
+
+    for name, size in sizes.items():
+        manifest, id, claim = _manifest(name, size), layout.new_id(), layout.version_key(name)
+        Path(path(claim)).write_bytes(layout.Claim(manifest, 1).encoded())
+        with open(path(layout.data_key(id)), "wb") as data:
+            data.truncate(manifest.files[0].bytes)
+        copies = (
+            layout.StoredCopy(
+                each.sha256, layout.Kind.STORED, id, each.bytes, each.chunk_bytes, each.digest
+            ).key
+            for each in manifest.files
+        )
+        for key in (layout.spare_key(claim), *copies):
+            os.link(path(claim), path(key))
+        Path(path(f"{layout.holds_folder(name)}/{id}")).write_text(
+            json.dumps([each.sha256 for each in manifest.files])
+        )
+
+
 async def _save_versions(fleet: Fleet) -> None:
     """Over the controllers' own protocol, because the API accepts only versions whose bytes exist."""
     configs = fleet.cluster.layout.configs
@@ -207,7 +240,7 @@ async def _save_versions(fleet: Fleet) -> None:
         batch = list(itertools.islice(unsaved, 2000))
         for name in batch:
             channel.send(
-                Submit(0, f"once/{name}", SaveVersion(manifest_of(name, unsaved[name]), gpus=1, warm=0))
+                Submit(0, f"once/{name}", SaveVersion(_manifest(name, unsaved[name]), gpus=1, warm=0))
             )
         goal = len(fleet.sizes) - len(unsaved) + len(batch)
         with suppress(TimeoutError):
@@ -217,7 +250,7 @@ async def _save_versions(fleet: Fleet) -> None:
         channel.close()
 
 
-def manifest_of(version: str, size: int) -> Manifest:
+def _manifest(version: str, size: int) -> Manifest:
     rng = Random(version)
     files = tuple(
         FileEntry(

@@ -1,15 +1,13 @@
 """One site with all its data: `python -m bench.control_plane.full_site [--machines 10000] [CASE...]`.
 
 The machines are light agents whose disks are 90% full, with about 100 copies each, most of which few others
-have. The cases build on each other, so what `deploy` and `attach` start keeps running. The origin has the
-versions' records but not their files, so the leader's audit flags a few versions a minute.
+have. The cases build on each other, so what `deploy` and `attach` start keeps running.
 """
 
 import argparse
 import itertools
 import json
 import math
-import os
 import signal
 import time
 from collections import Counter
@@ -22,17 +20,17 @@ from pathlib import Path
 from random import Random
 from threading import Timer
 
-from bench.control_plane.fleet import Fleet, light_fleet, manifest_of
+from bench.control_plane.fleet import Fleet, light_fleet
 from bench.control_plane.light_agent import DISK_BYTES
 from bench.control_plane.measuring import STARTS_PER_S, Figures, profile, show
 from bench.control_plane.traffic import LEAD_S, send
 from weightline.client import State
 from weightline.client.catalog import CatalogClient
-from weightline.origin import layout
 from weightline.records.reasons import WeightlineError
 
 GB = 10**9
 DEPLOYMENTS, ATTACHMENTS = 2_000, 10_000
+CALM_S_A_MACHINE = 0.03
 CALM_SHARE = 0.4
 """Of a core. A leader that has used less for three seconds has caught up."""
 
@@ -65,23 +63,14 @@ class FullFleet(Fleet):
 
     def before_machines_join(self) -> None:
         super().before_machines_join()
-        self.cluster.fault("kill", "origin")
-        objects = self.cluster.layout.disk("origin") / "objects"
-        for name, size in self.sizes.items():
-            key = layout.version_key(name)
-            keys = key, layout.spare_key(key), f"{layout.holds_folder(name)}/{layout.new_id()}"
-            claim, spare, hold = (objects / each.replace("/", ",") for each in keys)
-            claim.write_bytes(layout.Claim(manifest_of(name, size), 1).encoded())
-            os.link(claim, spare)
-            hold.write_text("[]")
-        self.cluster.fault("restart", "origin")
         self.joined_at = datetime.now(UTC)
 
     def names(self) -> list[str]:
         return list(self.controllers())
 
     def await_calm(self) -> None:
-        while True:
+        give_up_at = time.monotonic() + self.machines * CALM_S_A_MACHINE
+        while time.monotonic() < give_up_at:
             with suppress(WeightlineError, KeyError):
                 if self.controllers()[self.client.cluster().leader].cpu_percent(3) < 100 * CALM_SHARE:
                     return
