@@ -131,6 +131,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [many-failures](many-failures.md) | Long cuts, an absent catalog, vanishing machines and power cuts | |
 | [drills-and-takeovers](drills-and-takeovers.md) | Restoring another cluster's backup, and clusters that share an origin | |
 | [control-plane-scale](control-plane-scale.md) | 10,000 machines | |
+| [full-site](full-site.md) | Packed manifests, paced orders and quick restores with 70,000 versions | |
 | [free-leader](free-leader.md) | Spreading agents over the standbys | |
 | [overload](overload.md) | Bounding the leader's steps, shedding reports and advice, and the cost of a placement | |
 | [starvation](starvation.md) | A controller that is short of CPU | |
@@ -971,6 +972,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [retire_waits_for_a_paused_origin](bugs/retire_waits_for_a_paused_origin.md) | `retire` blamed the catalog for an origin that was away |
 | [retirement_during_a_restore_is_undone](bugs/retirement_during_a_restore_is_undone.md) | A version that was retired while a restore was planned started again |
 | [returning_controller_revives_dead_endpoint](bugs/returning_controller_revives_dead_endpoint.md) | A controller that woke revived a dead machine |
+| [returning_fleet_is_called_silent](bugs/returning_fleet_is_called_silent.md) | Healthy machines were called silent when a whole fleet joined or came back |
 | [returning_holder_is_never_used](bugs/returning_holder_is_never_used.md) | A holder that came back was never used |
 | [revocation_is_lost_with_the_disk](bugs/revocation_is_lost_with_the_disk.md) | A token that was revoked while the origin was away worked again after a restore |
 | [revoke_all_of_none_is_forgotten](bugs/revoke_all_of_none_is_forgotten.md) | `tokens --revoke-all` recorded nothing in a site with no token |

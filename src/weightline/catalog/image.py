@@ -1,6 +1,7 @@
 """The catalog's live records in memory, fed by a watch that is checked for gaps."""
 
 import asyncio
+import logging
 import time
 from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import aclosing
@@ -13,6 +14,8 @@ from weightline.etcd.watch import watch
 from weightline.policy.state import CatalogState, Transition
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence
 from weightline.records.starts import EndedStart, Start
+
+log = logging.getLogger(__name__)
 
 
 class CatalogImage:
@@ -104,7 +107,7 @@ class CatalogImage:
                 waiter.set_result(None)
 
     async def _load(self, etcd: Etcd) -> None:
-        revision = await staging.finish(etcd)
+        began, revision = time.monotonic(), await staging.finish(etcd)
         header = codec.decode_header(await etcd.get(codec.HEADER_KEY, revision) or b"")
         fence = await etcd.get(codec.FENCE_KEY, revision)
         changes = await self._difference(etcd, revision)
@@ -123,6 +126,7 @@ class CatalogImage:
         async for transitions in slices(first):
             self.on_change(list(transitions))
         self.loaded = True
+        log.info("loaded the catalog in %.1f s", time.monotonic() - began)
         self._announce(changes)
 
     async def _difference(self, etcd: Etcd, revision: int) -> list[Change]:

@@ -5,11 +5,11 @@ from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 from itertools import compress
 from math import inf
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from weightline.controller.imports import at_the_stores
+from weightline.controller.basics import Basics
+from weightline.controller.imports import Imports, at_the_stores
 from weightline.etcd.lasting import Lasting
 from weightline.origin import layout
 from weightline.origin.imports import BAR, MARK, Had, Ledger, Rounds
@@ -21,17 +21,14 @@ from weightline.policy.sites.quorum import bench_of, is_majority, seat_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import Retention
 
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
-
 Records = dict[str, tuple[Rounds, Had]]
 
 
 class Absentees:
     """Each call raises unless it can tell. That takes a majority of the trusted sites, and every store."""
 
-    def __init__(self, core: "Core") -> None:
-        self._core, self._state = core, core.catalog.state
+    def __init__(self, core: Basics, imports: Imports) -> None:
+        self._core, self._state, self._imports = core, core.catalog.state, imports
         self._had: Records = {}
         self._read = SharedCalls(self._read_had)
         self._lists = SharedCalls[frozenset[str], dict[str, Lasting]](core.recovery.lists_at_origin)
@@ -118,7 +115,7 @@ class Absentees:
             bench_of(known), [seat_of(each) for name, each in known.items() if name not in sites]
         ):
             raise _unknown("most trusted sites are away")
-        if not core.imports.seat or any(mirror.is_away for mirror in core.origin.mirrors):
+        if not self._imports.seat or any(mirror.is_away for mirror in core.origin.mirrors):
             raise _unknown("a mirror is away too, or this site's upgrade is unfinished")
 
         async def record_of(site: str) -> tuple[Rounds, Had]:
@@ -126,7 +123,7 @@ class Absentees:
             if rounds.name and rounds.latest == rounds.whole and all(each == rounds for each in others):
                 if site not in self._had or self._had[site][0] != rounds:
                     self._had[site] = rounds, await self._read((site, rounds))
-                if self._had[site][1].scope == core.imports.scope:
+                if self._had[site][1].scope == self._imports.scope:
                     return self._had[site]
             raise _unknown(f"site {site} has yet to record its imports")
 

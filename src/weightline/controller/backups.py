@@ -6,9 +6,9 @@ from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import aclosing
 from itertools import groupby
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 from weightline.catalog import operations
+from weightline.controller.basics import Basics
 from weightline.net.pki.authority import Authority
 from weightline.origin import backups
 from weightline.origin.backups import Backup, Label
@@ -16,9 +16,6 @@ from weightline.origin.bucket import Bucket
 from weightline.records.mirrors import FIRST_NAME, Mirror, in_use
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
-
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
 
 KEPT = 24
 KEPT_OF_EARLIER = 3
@@ -41,7 +38,7 @@ def outlived(whole: Sequence[Backup], own: tuple[int, int]) -> Iterator[Backup]:
 class Backups:
     """A guest and a drill take none, since they cannot write to the origin."""
 
-    def __init__(self, core: "Core") -> None:
+    def __init__(self, core: Basics) -> None:
         self._core, self._catalog, self._bucket = core, core.catalog, core.origin.bucket
         self._every_s = core.config.backup_every_s
         self._series = 0, 0

@@ -2,8 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
-from functools import cached_property
+from collections.abc import Awaitable, Callable
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +18,7 @@ from weightline.controller.hearing import Hearing
 from weightline.controller.imports import Imports
 from weightline.controller.leader.audit import Audit
 from weightline.controller.leader.leadership import Leadership
+from weightline.controller.leader.scrub import Scrub
 from weightline.controller.leader.upkeep import Upkeep
 from weightline.controller.lost_names import LostNames
 from weightline.controller.mesh import Mesh
@@ -52,7 +53,7 @@ from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
 from weightline.policy.scheduler.settings import Amendment
 from weightline.policy.state import Transition
 from weightline.policy.telemetry import DEAF, FAILOVER_S, Telemetry
-from weightline.protocol.messages import Answer
+from weightline.protocol.messages import Admitted, Answer, GivingUp, Proving, Query, ToAgent, Visited
 from weightline.records.anywhere import Offer
 from weightline.records.machines import Machine
 from weightline.records.reasons import WeightlineError
@@ -85,91 +86,145 @@ class Core:
     ) -> None:
         self.config = config
         self._surroundings = surroundings
-        self._clock = clock = surroundings.clock
-        network, rng = surroundings.network, surroundings.rng
+        self._clock, self.catalog = surroundings.clock, surroundings.catalog
+        self.replica = self.catalog.replica
+        self.now: Callable[[], float] = self._clock.now
+        self.monotonic: Callable[[], float] = self._clock.monotonic
         self._expiry = Expiry(config)
         self._subscribers: list[Subscriber] = []
         self._ended: list[Start] = []
         self._newly_silent: list[str] = []
         self._generation: int | None = None
         self._loaded_s = 0.0
-        self.catalog = catalog = surroundings.catalog
-        self.replica = catalog.replica
-        self.origin = Stores(config.origin, network)
-        self.origin_probe = OriginProbe(config.name, self.origin.bucket, lambda: not self.names.is_guest)
-        self.origin_tokens = OriginTokens(config.agent_origin, self.origin.bucket)
-        self.origin_tokens.mirrors = lambda: [each.bucket for each in self.origin.mirrors]
-        self.telemetry = Telemetry(self._presence_changed)
-        self._mesh = mesh = Mesh(config.name, surroundings.credentials, network, clock, self.replica, catalog)
-        self._hearing = Hearing(clock, catalog, mesh, self.telemetry)
-        self._leadership = Leadership(config, clock, catalog, mesh, self._hearing, self.telemetry, rng, amend)
-        self._leadership.origin_is_away = lambda name: (
-            self.origin_probe.is_away() and not self.mirrors.can_give(name)
+        # Each stage builds on those before it. A lambda marks every call that goes the other way.
+        self._build_scheduling(amend)
+        self._build_sites()
+        self._build_sessions()
+        self._build_stores()
+        self._build_retention()
+        self._clock.hears_fleet = lambda: self._sessions.few_are_late(self.telemetry.awaited)
+        self.replica.on_news, self.replica.hears_outside = self._mesh.pulse, self._hears_outside
+        self.catalog.on_ended, self.catalog.on_change = self._ended.extend, self._catalog_changed
+
+    def _build_scheduling(self, amend: Amendment | None) -> None:
+        config, clock, catalog, world = self.config, self._clock, self.catalog, self._surroundings
+        self.origin = origin = Stores(config.origin, world.network)
+        self.origin_probe: OriginProbe = OriginProbe(
+            config.name, origin.bucket, lambda: not self.names.is_guest
         )
-        self._relay = Relay(clock, mesh, self.telemetry)
-        self._health = Health(clock, catalog, mesh)
-        self._submitter = Submitter(clock, catalog, mesh, self._health, rng)
+        self.origin_tokens = OriginTokens(
+            config.agent_origin, origin.bucket, lambda: [each.bucket for each in origin.mirrors]
+        )
+        self.telemetry = telemetry = Telemetry(self._presence_changed)
+        links = config.name, world.credentials, world.network, clock, self.replica, catalog
+        self._mesh = mesh = Mesh(*links, self._receive, self._dialled, lambda: self._health.fit)
+        self._hearing = Hearing(clock, catalog, mesh, telemetry)
+        self._health: Health = Health(clock, catalog, mesh)
+        self._leadership = leader = Leadership(
+            config, clock, catalog, mesh, self._hearing, telemetry, world.rng, amend, self._origin_is_away
+        )
+        self._relay = Relay(clock, mesh, telemetry, leader.hear, leader.hear_progress, leader.reconnected)
+        self._submitter: Submitter = Submitter(
+            clock, catalog, mesh, self._health, world.rng, lambda command: self.names.prepare(command)
+        )
+        self.submit = self._submitter.submit
+
+    def _build_sites(self) -> None:
+        clock, world, origin = self._clock, self._surroundings, self.origin
         home = Home(
-            config,
-            catalog,
-            network,
-            surroundings.trust,
-            rng,
+            self.config,
+            self.catalog,
+            world.network,
+            world.trust,
+            world.rng,
             clock.now,
             clock.monotonic,
             lambda: clock.awake_s,
-            self._submitter.submit,
-            mesh.send,
+            self.submit,
+            self._mesh.send,
             lambda: self.recovery.is_drill,
         )
-        self.sites = Sites(home, Joining(home, self.origin.bucket, lambda: self.recovery.secure()))
-        self.recovery: Recovery = Recovery(config, catalog, self.origin, self._submitter, self.sites)
-        self.audit = Audit(
-            catalog,
-            Examiner(self.origin.bucket, self.origin.copies),
-            self._submitter.submit,
-            lambda: self.leader() == config.name,
-            clock.now,
+        self.sites = sites = Sites(home, Joining(home, origin.bucket, lambda: self.recovery.secure()))
+        self.recovery: Recovery = Recovery(self.config, self.catalog, origin, self._submitter, sites)
+        recovery, leader = self.recovery, self._leadership
+        self._feeding = Feeding(sites, leader.entrances, self.telemetry.flows, leader.wake)
+        self._hearsay = hearsay = Hearsay(sites)
+        self.names: SharedNames = SharedNames(
+            sites, origin, hearsay, recovery.lists_at_origin, recovery.secure
+        )
+        self.survey = Survey(sites, hearsay, recovery.lists_at_origin)
+        Newcomers(sites, origin, hearsay, recovery.saver_ids)
+        self._proofs: Proofs = Proofs(sites, self.names, origin, lambda hashes: self.audit.look_into(hashes))
+        losses = Losses(sites, lambda: self.audit.broken())
+        self.audit: Audit = Audit(
+            self.catalog,
+            Examiner(origin.bucket, origin.copies),
+            self.submit,
+            self._leads,
+            self.now,
             self.telemetry.reports,
-            self.origin,
-        )
-        self._sessions = agents.AgentSessions(
-            clock, catalog, self._health, self._relay, self._submitter.submit
-        )
-        self._sessions.revocations.sign = lambda content: self.sites.home.trust.sign(content)
-        self._sessions.on_still_revoked = self.recovery.hear_revocations
-        self._balancer = Balancer(clock, catalog, mesh, self._health, self._sessions, self.telemetry)
-        self._questions = Questions(mesh, self._sessions, self.telemetry, rng)
-        holders = Holders(catalog, self.telemetry, self._questions.ask, self.origin)
-        self.shared_files = SharedFiles(self.sites, holders, self.origin)
-        holders.uses_elsewhere = self.shared_files.uses_of
-        holders.repeat_purge = lambda version: self.consents.repeat_purge(version)
-        self._sessions.on_giving_up = holders.answer
-        self._feeding = Feeding(
-            self.sites, self._leadership.entrances, self.telemetry.flows, self._leadership.wake
-        )
-        self._other_versions = holders.other_versions
-        self.departures = Departures(
-            catalog,
-            holders,
-            self.audit,
-            lambda: Evidence(self.origin, keeps_reads=True),
-            self.telemetry.reports,
-            clock.monotonic,
-            self._submitter.submit,
+            origin,
+            ask_trusted_site=self._proofs.damage_for_guest,
+            found_elsewhere=losses.found_elsewhere,
+            site_with=losses.site_with,
+            mirrored_among=lambda version, hashes: self.upkeep.mirrored_among(version, hashes),
+            on_suspected=lambda name, hashes: self.upkeep.suspect(name, hashes),
         )
 
-        self._hearsay = Hearsay(self.sites)
-        self.names = SharedNames(
-            self.sites, self.origin, self._hearsay, self.recovery.lists_at_origin, self.recovery.secure
+    def _build_sessions(self) -> None:
+        clock, catalog, telemetry, sites = self._clock, self.catalog, self.telemetry, self.sites
+        self._sessions: agents.AgentSessions = agents.AgentSessions(
+            clock,
+            catalog,
+            self._health,
+            self._relay,
+            self.submit,
+            on_answer=lambda machine, answer: self._questions.pass_back(machine, answer),
+            on_still_revoked=self.recovery.hear_revocations,
+            serve=self._serve_agent,
+            mirrors=lambda: (self.mirrors.for_agents, self.mirrors.first),
+            sign=lambda content: sites.home.trust.sign(content),
         )
-        self.survey = Survey(self.sites, self._hearsay, self.recovery.lists_at_origin)
-        Newcomers(self.sites, self.origin, self._hearsay, self.recovery.saver_ids)
-        self.retainer = Retainer(self)
+        self._balancer = Balancer(clock, catalog, self._mesh, self._health, self._sessions, telemetry)
+        self._questions: Questions = Questions(self._mesh, self._sessions, telemetry, self._surroundings.rng)
+        self.ask: Callable[[str, Query], Awaitable[Answer]] = self._questions.ask
+        self._holders: Holders = Holders(
+            catalog,
+            telemetry,
+            self.ask,
+            self.origin,
+            lambda hashes, files: self.shared_files.uses_of(hashes, files),
+            lambda version: self.consents.repeat_purge(version),
+        )
+        self._other_versions = self._holders.other_versions
+        self.shared_files: SharedFiles = SharedFiles(sites, self._holders, self.origin)
+        self._senior_sites = SeniorSites(sites, self._holders, self._proofs)
+        self._visitors = Visitors(
+            sites, self._sessions.revocations, telemetry, self._questions, self.names.make_known
+        )
+        evidence = partial(Evidence, self.origin, keeps_reads=True)
+        self.departures = Departures(
+            catalog, self._holders, self.audit, evidence, telemetry.reports, self.monotonic, self.submit
+        )
+        self.lost_names = LostNames(catalog, telemetry, self.ask)
+        self.witnesses = Witnesses(
+            sites, self.lost_names.were_others, lambda name: name in self.recovery.facts.retired
+        )
+
+    def _build_stores(self) -> None:
         self.backups = Backups(self)
-        self.imports, self.absentees = Imports(self), Absentees(self)
+        self.mirrors: Mirrors = Mirrors(self)
+        self.upkeep: Upkeep = Upkeep(self, self.mirrors, lambda: self.promotion.one_origin(deleting=True))
+        self._scrub = Scrub(self, self.mirrors, self.upkeep)
+        self.promotion: Promotion = Promotion(self, self.mirrors, self.upkeep)
+        self.store_risks = StoreRisks(self, self.mirrors)
+
+    def _build_retention(self) -> None:
+        self.imports = Imports(self)
         self.names.imports, self.recovery.hear_missed_rulings = self.imports, self.imports.precede_recovery
-        self.consents = Consents(
+        self.absentees = Absentees(self, self.imports)
+        self.retainer = Retainer(self, self.absentees)
+        self.consents: Consents = Consents(
             self.sites,
             self.recovery.secure,
             self.await_fleet,
@@ -178,43 +233,6 @@ class Core:
             self.imports.borrowers,
             self.absentees.excuse,
         )
-        proofs = Proofs(self.sites, self.names, self.origin, self.audit.look_into)
-        self._sessions.on_visited = Visitors(
-            self.sites, self._sessions.revocations, self.telemetry, self._questions, self.names.make_known
-        ).answer
-        self._submitter.prepare = self.names.prepare
-        self._sessions.on_proving = SeniorSites(self.sites, holders, proofs).answer
-        self.audit.ask_trusted_site = proofs.damage_for_guest
-        losses = Losses(self.sites, self.audit.broken)
-        self.audit.found_elsewhere, self.audit.site_with = losses.found_elsewhere, losses.site_with
-
-        self.mirrors = Mirrors(self)
-        self.upkeep = Upkeep(self)
-        self.promotion = Promotion(self)
-        self.store_risks = StoreRisks(self)
-        self.audit.mirrored_among, self.audit.on_suspected = self.upkeep.mirrored_among, self.upkeep.suspect
-        self._sessions.mirrors = lambda: (self.mirrors.for_agents, self.mirrors.first)
-
-        self.now = clock.now
-        self.monotonic = clock.monotonic
-        self.submit = self._submitter.submit
-        self.ask = self._questions.ask
-        self.lost_names = LostNames(catalog, self.telemetry, self.ask)
-        self.witnesses = Witnesses(
-            self.sites, self.lost_names.were_others, lambda name: name in self.recovery.facts.retired
-        )
-
-        clock.hears_fleet = lambda: self._sessions.few_are_late(self.telemetry.awaited)
-        self.replica.on_news = mesh.pulse
-        self.replica.hears_outside = self._hears_outside
-        catalog.on_ended = self._ended.extend
-        catalog.on_change = self._catalog_changed
-        mesh.on_message = self._receive
-        mesh.on_dialled = self._dialled
-        mesh.is_fit = lambda: self._health.fit
-        self._relay.on_news = self._leadership.hear
-        self._relay.on_progress = self._leadership.hear_progress
-        self._relay.on_arrival = self._leadership.reconnected
 
     @cached_property
     def tokens(self) -> TokenFile:
@@ -229,14 +247,14 @@ class Core:
             for work in (
                 self.audit.run,
                 self.mirrors.run,
-                self.upkeep.run,
+                self.keep_up_stores,
                 self.promotion.run,
                 self.store_risks.run,
             ):
                 tasks.create_task(work())
             tasks.create_task(keep_telling_neighbours(self))
             tasks.create_task(keep_sweeping(self))
-            tasks.create_task(self.departures.see_off(lambda: self.leader() == self.config.name, self.now))
+            tasks.create_task(self.departures.see_off(self._leads, self.now))
             tasks.create_task(self.origin_probe.run())
             tasks.create_task(
                 self._other_versions.run(Path(self.config.etcd_credentials) / "other-versions.json")
@@ -244,6 +262,9 @@ class Core:
             tasks.create_task(self.lost_names.run(Path(self.config.etcd_credentials) / "saved-names.json"))
             tasks.create_task(self.origin_tokens.run())
             tasks.create_task(keep_suspending_lost_holders(self))
+
+    async def keep_up_stores(self) -> None:
+        await self.upkeep.run(self._scrub.sample, self._scrub.go_round)
 
     async def run_scheduling(self) -> None:
         """All of `run` but the work on the origin. It reaches the world only through its surroundings."""
@@ -253,7 +274,7 @@ class Core:
             tasks.create_task(self._feeding.run())
             tasks.create_task(self.names.quorum.run())
             tasks.create_task(self.imports.run())
-            tasks.create_task(self.retainer.run(lambda: self.leader() == self.config.name))
+            tasks.create_task(self.retainer.run(self._leads))
             for work in (self.sites.run, self.names.run, self.names.registrar.run, self._hearsay.run):
                 tasks.create_task(work())
 
@@ -321,6 +342,23 @@ class Core:
         notices += self.sites.notices() + self._hearsay.notices()
         notices += self._hearing.notices() + self.telemetry.notices(self.monotonic())
         return notices + self._leadership.scheduler.notices(self.now())
+
+    def _leads(self) -> bool:
+        return self.leader() == self.config.name
+
+    def _origin_is_away(self, version: str) -> bool:
+        return self.origin_probe.is_away() and not self.mirrors.can_give(version)
+
+    async def _serve_agent(
+        self, machine: str, asked: GivingUp | Proving | Visited, send: Callable[[ToAgent], None]
+    ) -> None:
+        match asked:
+            case GivingUp():
+                await self._holders.answer(machine, asked, send)
+            case Proving():
+                await self._senior_sites.answer(machine, asked, send)
+            case Visited(id=number):
+                await self._visitors.answer(machine, asked, lambda answer: send(Admitted(number, answer)))
 
     async def _hears_outside(self) -> bool:
         return self._sessions.are_calling or await self.recovery.beacon.look() or self._sessions.are_calling
@@ -416,6 +454,7 @@ class Core:
         self._hearsay.catalog_changed(others)
         self.names.quorum.catalog_changed(others)
         self.mirrors.catalog_changed(others)
+        self.store_risks.catalog_changed(others)
         self.upkeep.catalog_changed(others)
         self.audit.catalog_changed(others)
         self.departures.catalog_changed(others)

@@ -10,9 +10,9 @@ from asyncio.staggered import staggered_race
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
-from typing import TYPE_CHECKING
 
 from weightline.common.waiting import within
+from weightline.controller.basics import Basics
 from weightline.controller.mirrors import MIRRORS
 from weightline.origin.bucket import Gone
 from weightline.origin.imports import Had, Ledger
@@ -34,9 +34,6 @@ from weightline.sites.calls import Call
 from weightline.sites.names import ORIGIN_ALONE_S, WAIT_S, ruled_by_others
 from weightline.sites.peers import nearest_trusted
 
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
-
 ROUND_S = 6 * 3600.0
 TICK_S, RETRY_S = 0.5, 3.0
 LOOK_S = CONSENT_S
@@ -55,7 +52,7 @@ log = logging.getLogger(__name__)
 
 
 class Imports:
-    def __init__(self, core: "Core") -> None:
+    def __init__(self, core: Basics) -> None:
         self._core, self._state, self._sites = core, core.catalog.state, core.sites
         self._marking: dict[str, asyncio.Task[WeightlineError | None]] = {}
         self._bars: set[str] = set()

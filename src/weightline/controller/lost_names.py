@@ -68,6 +68,10 @@ class LostNames:
         await asyncio.to_thread(notes.remember, note, SavedNames(self._identities))
         return True
 
+    def confirmed_among(self, identities: dict[str, str]) -> set[str]:
+        """The versions that this controller has seen saved with these identities."""
+        return {name for name, identity in identities.items() if self._identities.get(name) == identity}
+
     async def had_other_bytes(self, manifest: Manifest, parts: Parts) -> bool:
         """Raises if only machines can tell, and none of them does."""
         name = manifest.version

@@ -42,11 +42,11 @@ class Mesh:
         clock: Clock,
         replica: Replica,
         catalog: Catalog,
+        on_message: Callable[[str, BetweenControllers], None] = lambda *_: None,
+        on_dialled: Callable[[str], None] = lambda _: None,
+        is_fit: Callable[[], bool] = lambda: False,
     ) -> None:
-        self.name = name
-        self.on_message: Callable[[str, BetweenControllers], None] = lambda *_: None
-        self.on_dialled: Callable[[str], None] = lambda _: None
-        self.is_fit: Callable[[], bool] = lambda: False
+        self.name, self.on_message, self.on_dialled, self.is_fit = name, on_message, on_dialled, is_fit
         self.pulses: dict[str, PeerHeartbeat] = {}
         self._credentials = credentials
         self._network = network

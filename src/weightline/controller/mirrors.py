@@ -7,13 +7,13 @@ import asyncio
 import logging
 import ssl
 from contextlib import suppress
-from typing import TYPE_CHECKING
 from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
 from weightline.common.config import refuse_plain_http
 from weightline.common.waiting import within
+from weightline.controller.basics import Basics
 from weightline.etcd.lasting import Lasting
 from weightline.origin import layout
 from weightline.origin.addresses import check_options, is_bucket
@@ -47,9 +47,6 @@ from weightline.sites.peers import nearest_trusted, shares_names
 from weightline.sites.registrar import TEND_EVERY_S
 from weightline.sites.summaries import Topic
 
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
-
 MIRRORS = Topic[tuple[Mirror, ...] | None]("mirrors", tuple[Mirror, ...] | None)  # type: ignore[arg-type]
 """None from a site whose own upgrade is unfinished."""
 VIEWS = Call("list_mirrors", bool, list[MirrorView])
@@ -63,13 +60,15 @@ log = logging.getLogger(__name__)
 
 
 class Mirrors:
-    def __init__(self, core: "Core") -> None:
+    def __init__(self, core: Basics) -> None:
         self._core = core
         self._catalog, self._sites, self._stores = core.catalog, core.sites, core.origin
         self._problems: dict[str, str] = {}
         """By a mirror's id: why it did not answer this controller."""
         self._registered: dict[str, object] = {}
         """By a mirror's id: when it last got the register of names."""
+        self._troubled: dict[str, Stored] = {}
+        """The records that may call for a notice, so that healthy stores cost a status nothing."""
         self._refusal = ""
         """Why the mirror of the configuration is not in use."""
         self._sites.publish(MIRRORS, lambda: tuple(self._known.values()) if self.are_understood else None)
@@ -102,6 +101,11 @@ class Mirrors:
         return self._catalog.state.mirrors
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
+        for old, new in transitions:
+            if type(new) is Stored and (new.problem or (new.whole_in and ORIGIN not in new.whole_in)):
+                self._troubled[new.name] = new
+            elif type(old) is Stored:
+                self._troubled.pop(old.name, None)
         if any(type(new or old) in (Mirror, Site) for old, new in transitions):
             self._stores.follow(
                 () if is_guest(self._catalog.state.sites) else self._known.values(), self.first
@@ -356,13 +360,13 @@ class Mirrors:
     def notices(self) -> list[str]:
         is_refused = self._refusal and FIRST_NAME not in self._known and not self._core.recovery.is_drill
         notices = [self._refusal] if is_refused else []
-        for view in map(self.view, self.in_use):
+        for view in map(self.view, self.in_use if self._problems or self._troubled else ()):
             if view.problem:
                 what = "does not answer" if view.state == "away" else "is not up to date"
                 notices.append(
                     f"mirror {view.name} {what}, and lacks {view.lacking_versions} versions: {view.problem}"
                 )
-        records = self._catalog.state.stored.values() if self.in_use else ()
+        records = self._troubled.values() if self.in_use else ()
         if lost := [each for each in records if each.whole_in and ORIGIN not in each.whole_in]:
             problem = next((f" ({each.problem})" for each in lost if each.problem), "")
             notices.append(

@@ -2,15 +2,12 @@
 
 import asyncio
 import logging
-from typing import TYPE_CHECKING
 
+from weightline.controller.basics import Basics
 from weightline.etcd.lasting import Lasting
 from weightline.origin import neighbours
 from weightline.origin.neighbours import LISTED, OUTLIVED, TAKEN_OVER, key_of
 from weightline.origin.tasks import in_parallel
-
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
 
 LOOK_EVERY_S = 5.0
 TICK_S = 0.2
@@ -18,7 +15,7 @@ TICK_S = 0.2
 log = logging.getLogger(__name__)
 
 
-async def keep_telling_neighbours(core: "Core") -> None:
+async def keep_telling_neighbours(core: Basics) -> None:
     catalog, told = core.catalog, set[str]()
     looked: object = None
     while True:
@@ -33,7 +30,7 @@ async def keep_telling_neighbours(core: "Core") -> None:
                 log.debug("cannot tell other clusters of this one yet: %s", error)
 
 
-async def _tell(core: "Core", told: set[str]) -> None:
+async def _tell(core: Basics, told: set[str]) -> None:
     catalog, cluster, bucket = core.catalog, core.catalog.cluster, core.origin.bucket
     facts = await neighbours.read(bucket, cluster)
     heirs = facts[TAKEN_OVER].get(cluster, set()) - facts[OUTLIVED].get(cluster, set())

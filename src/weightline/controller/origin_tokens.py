@@ -27,8 +27,10 @@ COMPARE_EVERY_S = 60.0
 class OriginTokens:
     """Every controller has one. It does nothing for object storage, which has credentials of its own."""
 
-    def __init__(self, agents_access: OriginAccess | None, bucket: Bucket) -> None:
-        self.mirrors: Callable[[], list[Bucket]] = list
+    def __init__(
+        self, agents_access: OriginAccess | None, bucket: Bucket, mirrors: Callable[[], list[Bucket]] = list
+    ) -> None:
+        self.mirrors = mirrors
         self._access = agents_access
         self._bucket = bucket
         self._revoked: set[str] = set()

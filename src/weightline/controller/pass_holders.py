@@ -8,8 +8,8 @@ import asyncio
 import logging
 from collections.abc import Iterable
 from contextlib import suppress
-from typing import TYPE_CHECKING
 
+from weightline.controller.basics import Basics
 from weightline.controller.origin_tokens import COMPARE_EVERY_S, RETRY_S
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.layout import TEAMS, scope_key, team_key
@@ -24,15 +24,12 @@ from weightline.origin.tasks import in_parallel, together
 from weightline.policy.sites.quorum import seat_of, seats_apart
 from weightline.records.teams import hash_of
 
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
-
 COMPARE_AGAIN_S = 5.0
 
 log = logging.getLogger(__name__)
 
 
-async def give_pass(core: "Core", token_hash: str, expires_at: float | None) -> str | None:
+async def give_pass(core: Basics, token_hash: str, expires_at: float | None) -> str | None:
     """None for object storage, and in a drill, which does not hear what production revokes."""
     await core.barrier()
     seat = seat_of(site) if (site := core.sites.me) and site.removed else ""
@@ -61,7 +58,7 @@ async def note_scope(bucket: Bucket, holder: str, team: str, teams: Iterable[str
     await bucket.put(scope_key(holder), team.encode())
 
 
-async def keep_suspending_lost_holders(core: "Core") -> None:
+async def keep_suspending_lost_holders(core: Basics) -> None:
     done, due_at = None, 0.0
     while core.origin.bucket.access.token_file:
         await asyncio.sleep(RETRY_S)
@@ -77,7 +74,7 @@ async def keep_suspending_lost_holders(core: "Core") -> None:
             log.debug("cannot compare the origin's passes with the tokens yet: %r", error)
 
 
-async def review_holders(core: "Core") -> bool:
+async def review_holders(core: Basics) -> bool:
     """Also lifts the suspensions of tokens that have come back. False if other sites have yet to be heard."""
 
     def holders_of(hashes: Iterable[str]) -> set[str]:

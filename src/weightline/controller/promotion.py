@@ -10,13 +10,15 @@ import logging
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from weightline.catalog.archive import with_files
 from weightline.common.config import OriginAccess
 from weightline.common.waiting import within
+from weightline.controller.basics import Basics
+from weightline.controller.leader.upkeep import Upkeep
+from weightline.controller.mirrors import Mirrors
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.listing import exists, leave_witness, whole_sizes
@@ -33,9 +35,6 @@ from weightline.records.versions import Version
 from weightline.sites.calls import Call
 from weightline.sites.peers import ask_each, listed, nearest_trusted, shares_names
 
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
-
 HEAR = Call("hear_mirror", Mirror, bool)
 POLL_S, RETRY_S = 0.5, 2.0
 ANSWER_S = 3.0
@@ -46,7 +45,8 @@ log = logging.getLogger(__name__)
 
 
 class Promotion:
-    def __init__(self, core: "Core") -> None:
+    def __init__(self, core: Basics, mirrors: Mirrors, upkeep: Upkeep) -> None:
+        self._mirrors, self._upkeep = mirrors, upkeep
         self._core, self._catalog, self._stores, self._sites = core, core.catalog, core.origin, core.sites
         self._problem = ""
         self._sites.serve(HEAR, self._hear)
@@ -94,7 +94,7 @@ class Promotion:
         if (mirror := self._stores.promoted) is None or mirror.name != name:
             store = next((each for each in self._stores.mirrors if each.record.name == name), None)
             if store is None:
-                raise core.mirrors.unknown(name)
+                raise self._mirrors.unknown(name)
             await self._check(store, force)
             mirror = replace(store.record, epoch=1 + (mirror.epoch if mirror else 0))
             try:
@@ -142,9 +142,9 @@ class Promotion:
 
     async def _count_lacking(self, store: MirrorStore) -> int:
         """The records may be as old as the origin's last answer, so every file is looked for too."""
-        core, state, mirror = self._core, self._catalog.state, store.record
+        state, mirror = self._catalog.state, store.record
         taken = (name for name, each in state.taken.items() if not each.tentative)
-        names = {name for name in (*state.versions, *taken) if not core.upkeep.is_purged(name)}
+        names = {name for name in (*state.versions, *taken) if not self._upkeep.is_purged(name)}
         claimed = await whole_sizes(store.bucket, layout.VERSIONS)
         lacking = {name for name in names if layout.version_key(name) not in claimed}
 
@@ -155,8 +155,8 @@ class Promotion:
 
         await in_parallel(look, sorted(names - lacking))
         barred = sum(not (v.purged or mirror.admits(v.terms.only_in)) for v in state.versions.values())
-        unfilled = sum(v.lacking_versions for v in await core.mirrors.views() if v.name == mirror.name)
-        return max(sum(not core.upkeep.is_purged(name) for name in lacking), barred + unfilled)
+        unfilled = sum(v.lacking_versions for v in await self._mirrors.views() if v.name == mirror.name)
+        return max(sum(not self._upkeep.is_purged(name) for name in lacking), barred + unfilled)
 
     async def _origin_answers(self) -> bool:
         with suppress(WeightlineError, TimeoutError):
@@ -175,7 +175,7 @@ class Promotion:
         return f"most trusted sites must answer, and {listed(silent)} cannot be asked"
 
     async def _hear(self, _: Site, mirror: Mirror) -> bool:
-        if not self._core.mirrors.are_understood:
+        if not self._mirrors.are_understood:
             raise _unfinished("this site's upgrade is unfinished")
         await self._core.submit(RecordStores((mirror,)))
         return True
@@ -184,7 +184,7 @@ class Promotion:
         core = self._core
         while True:
             await asyncio.sleep(RETRY_S if self._problem else POLL_S)
-            is_able = core.sites.home.leads and core.mirrors.are_understood and not self._catalog.recovering
+            is_able = core.sites.home.leads and self._mirrors.are_understood and not self._catalog.recovering
             if (
                 is_able
                 and self._catalog.state.mirrors
@@ -203,7 +203,7 @@ class Promotion:
         if promoted and seat in self._behind():
             await self._complete(promoted)
             await self._core.submit(RecordStores((replace(promoted, seats={seat: promoted.epoch}),)))
-        unnoted = [each for each in self._core.mirrors.in_use if seat not in each.seats]
+        unnoted = [each for each in self._mirrors.in_use if seat not in each.seats]
         if unnoted and all(each.dead or each.spec.level >= MIRRORS_LEVEL for each in state.machines.values()):
             await self._core.submit(RecordStores(tuple(replace(each, seats={seat: 0}) for each in unnoted)))
 

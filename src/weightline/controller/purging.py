@@ -4,12 +4,17 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
 from itertools import compress
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from msgspec.structs import replace
 
 from weightline.catalog.archive import with_files
+from weightline.controller.basics import Basics
+from weightline.controller.leader.upkeep import Upkeep
+from weightline.controller.mirrors import Mirrors
 from weightline.controller.other_fleets import other_fleets
+from weightline.controller.promotion import Promotion
+from weightline.controller.sessions.shared_files import SharedFiles
 from weightline.etcd.lasting import Lasting
 from weightline.origin import neighbours
 from weightline.origin.tasks import in_parallel
@@ -23,17 +28,25 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import Retention
 from weightline.records.versions import Version
 from weightline.records.views import Purged
-
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
+from weightline.sites.consent import Consents
 
 _MEMBERSHIP_UNKNOWN = "neither the origin nor another site can say that this one is still in the fleet"
 Final = Callable[[], AbstractAsyncContextManager[None]]
 """Surrounds the checks that come before a call's command, so that no late copy of a refused call lands."""
 
 
+class Purger(Basics, Protocol):
+    """What deleting takes. It is needed only once the controller runs."""
+
+    consents: Consents
+    shared_files: SharedFiles
+    mirrors: Mirrors
+    upkeep: Upkeep
+    promotion: Promotion
+
+
 async def retire(
-    core: "Core",
+    core: Purger,
     name: str,
     force: bool,
     key: str | None = None,
@@ -65,14 +78,14 @@ async def retire(
 
 
 async def purge(
-    core: "Core", name: str, force: bool, key: str | None = None, final: Final = nullcontext
+    core: Purger, name: str, force: bool, key: str | None = None, final: Final = nullcontext
 ) -> Purged:
     consenting, unheard = await withdraw(core, name, force, key, final)
     return replace(await _clear(core, [_saved(core, name)], force, consenting), unheard=unheard)
 
 
 async def withdraw(
-    core: "Core",
+    core: Purger,
     name: str,
     force: bool,
     key: str | None = None,
@@ -104,7 +117,7 @@ async def withdraw(
     return consenting, await core.consents.announce(name) if everywhere else ()
 
 
-async def clear(core: "Core", withdrawn: Sequence[Version]) -> None:
+async def clear(core: Purger, withdrawn: Sequence[Version]) -> None:
     """Finishes their purges together."""
     # Any gives the clusters' ids. Not always the first, since a site that has gone away may have had that.
     name = core.sites.home.rng.choice(withdrawn).name
@@ -112,7 +125,7 @@ async def clear(core: "Core", withdrawn: Sequence[Version]) -> None:
     await _clear(core, withdrawn, False, consenting)
 
 
-async def _clear(core: "Core", purged: Sequence[Version], force: bool, consenting: Collection[str]) -> Purged:
+async def _clear(core: Purger, purged: Sequence[Version], force: bool, consenting: Collection[str]) -> Purged:
     known, whole = core.catalog.state.versions, [await with_files(core.catalog, each) for each in purged]
     first, *more = manifests = [all_stored(each.manifest, each.delta) for each in whole]
     hashes = {hash(file.sha256) for manifest in manifests for file in manifest.files}
@@ -133,14 +146,14 @@ async def _clear(core: "Core", purged: Sequence[Version], force: bool, consentin
     return deleted if deleted.spared_for else replace(deleted, uncleared=uncleared)
 
 
-def _saved(core: "Core", name: str) -> Version:
+def _saved(core: Purger, name: str) -> Version:
     if version := core.catalog.state.versions.get(name):
         return version
     raise WeightlineError.of(unknown_version(name, core.sites.me))
 
 
 async def delete_files(
-    core: "Core",
+    core: Purger,
     manifest: Manifest,
     others: list[Manifest],
     force: bool,
@@ -165,7 +178,7 @@ async def delete_files(
 
 
 async def _other_users(
-    core: "Core", versions: list[str], force: bool, consenting: Collection[str]
+    core: Purger, versions: list[str], force: bool, consenting: Collection[str]
 ) -> dict[str, tuple[str, ...]]:
     """Force overrules all but a fleet from which this site was removed."""
     if ((me := core.sites.me) is None and force) or not versions:

@@ -1,7 +1,7 @@
 """Gathers what a restore must know, and refuses one that would mix up two clusters."""
 
 import asyncio
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from pathlib import Path
 from time import monotonic
 from typing import NamedTuple
@@ -17,11 +17,10 @@ from weightline.etcd.reconciling import Keys
 from weightline.origin import layout, neighbours
 from weightline.policy.sites.places import is_guest
 from weightline.records.machines import Enrolment
-from weightline.records.manifests import Manifest
 from weightline.records.mirrors import Mirror
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
-from weightline.records.versions import Version
+from weightline.records.versions import Archived, Version
 
 
 class RestorePlan(NamedTuple):
@@ -40,8 +39,11 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
     Another's cannot, since only the origin knows what that cluster has retired and revoked since.
     """
     info = await asyncio.to_thread(check_backup, path)
-    manifests = {name: version.manifest for name, version in core.catalog.state.versions.items()}
-    facts, saved = core.recovery.facts, frozenset(manifests) or None
+    inside = await asyncio.to_thread(_read, path)
+    versions = frozenset(inside.digests)
+    known = core.catalog.state.versions
+    digests = {name: version.digest for name, version in known.items() if version.packed.file_count}
+    facts, saved = core.recovery.facts, frozenset(known) or None
     lists, has_read_facts = dict[str, Lasting](), False
     try:
         lists = await core.recovery.lists_at_origin(
@@ -50,7 +52,7 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
         facts = facts.merged(lists.get(facts.cluster, Lasting()))
         # A guest's are kept by a trusted site, even if it has an origin of its own.
         was_guest = any(is_guest(each.sites) for each in (facts, lists.get(info.cluster, facts)))
-        has_read_facts = not (was_guest or await asyncio.to_thread(_is_a_guests, path))
+        has_read_facts = not (was_guest or inside.is_a_guests)
         if drill or take_over:
             for lost in (
                 await neighbours.inherited_by(
@@ -59,12 +61,15 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
                 & lists.keys()
             ):
                 lists[lost] = _without_decisions(lists[lost])
-        if not manifests:
+        if saved is None:
             # A backup that names its cluster shows by itself whose it is.
             is_plain = info.cluster and not (drill or take_over)
-            among = await asyncio.to_thread(_hashed_names_in, path) if is_plain else None
+            # What this controller saw in the catalog that is now lost is as good as that catalog's word.
+            noted = core.lost_names.confirmed_among(inside.digests) if info.cluster == facts.cluster else ()
+            among = set(map(layout.hashed, versions.difference(noted))) if is_plain else None
             claimed = await core.origin.saved_beyond((), among=among)
-            manifests = {each.claim.manifest.version: each.claim.manifest for each in claimed}
+            manifests = (each.claim.manifest for each in claimed)
+            digests = {each.version: Archived.of(each).identity for each in manifests}
             # A claim that names no cluster would make every new one seem to be in use.
             own = savers_of(facts) - ({""} if drill or take_over else set())
             saved = frozenset(each.claim.manifest.version for each in claimed if each.clusters & own)
@@ -73,19 +78,20 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
             # Not a 503, which would tell the caller that the outcome is unknown.
             message = f"nothing was restored, since another cluster's backup needs the origin: {error}"
             raise WeightlineError(Code.CONFLICT, message, "origin_away") from None
-    versions, keys = await asyncio.to_thread(_read, path, manifests)
+    if other := next((name for name, each in inside.digests.items() if digests.get(name, each) != each), ""):
+        message = f"the backup has {other} with other bytes, so it is another cluster's"
+        raise WeightlineError(Code.VERSION_CONFLICT, message)
     serials = {
         *info.serials.values(),
         *(each.number for each in lists.get(info.cluster, Lasting()).serials.values()),
     }
-    backup = succession.Contents(info, versions, keys, frozenset(serials))
+    backup = succession.Contents(info, versions, inside.keys, frozenset(serials))
     heard = frozenset(news.serial for news in core.replica.rejoin.audible(monotonic()).values())
     is_new = core.replica.describe().may_bootstrap
     restorer = succession.Restorer(facts, core.recovery.is_drill, heard, is_new, saved)
     succession.check_purpose(backup, restorer, drill, take_over)
     # Only the recovery asks the mirrors, since a restore that is refused must follow nobody's promotion.
-    has_mirrors = any(each.mirrors for each in (facts, lists.get(info.cluster, facts)))
-    has_mirrors = has_mirrors or await asyncio.to_thread(any, records_in(path, Mirror))
+    has_mirrors = inside.has_mirrors or any(each.mirrors for each in (facts, lists.get(info.cluster, facts)))
     if drill or take_over:
         facts, lost_keys = succession.inherit(backup, facts, lists, drill)
         return RestorePlan(versions, facts, lost_keys, has_mirrors)
@@ -114,21 +120,23 @@ def _without_decisions(facts: Lasting) -> Lasting:
     )
 
 
-def _hashed_names_in(backup: Path) -> set[str]:
-    return {layout.hashed(each.name) for each in records_in(backup, Version)}
+class _Inside(NamedTuple):
+    digests: dict[str, str]
+    """By version."""
+    keys: frozenset[tuple[str, str]]
+    is_a_guests: bool
+    has_mirrors: bool
 
 
-def _is_a_guests(backup: Path) -> bool:
-    return any(site.own and site.guest for site in records_in(backup, Site))
-
-
-def _read(backup: Path, saved: Mapping[str, Manifest]) -> tuple[frozenset[str], frozenset[tuple[str, str]]]:
-    """The names of its versions, and its machines' keys. Refuses one that gives a name other bytes."""
-    names = set()
-    for version in records_in(backup, Version):
-        names.add(name := version.name)
-        if (own := saved.get(name)) and own.files and not version.has_bytes_of(own):
-            message = f"the backup has {name} with other bytes, so it is another cluster's"
-            raise WeightlineError(Code.VERSION_CONFLICT, message)
-    keys = ((each.name, each.credential) for each in records_in(backup, Enrolment) if each.credential)
-    return frozenset(names), frozenset(keys)
+def _read(backup: Path) -> _Inside:
+    digests, rest = {}, []
+    for record in records_in(backup, Version, Enrolment, Site, Mirror):
+        if type(record) is Version:
+            digests[record.name] = record.digest
+        else:
+            rest.append(record)
+    keys = frozenset(
+        (each.name, each.credential) for each in rest if type(each) is Enrolment and each.credential
+    )
+    is_a_guests = any(type(each) is Site and each.own and each.guest for each in rest)
+    return _Inside(digests, keys, is_a_guests, Mirror in map(type, rest))

@@ -5,12 +5,12 @@ import logging
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from weightline.common.waiting import within
 from weightline.controller import purging
+from weightline.controller.absentees import Absentees
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.tasks import in_parallel
@@ -34,9 +34,6 @@ from weightline.sites import Call
 from weightline.sites.peers import ask_each, listed, nearest_trusted
 from weightline.sites.survey import Subjects
 
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
-
 LOOK_EVERY_S = 2.0
 REST = (9.0, 600.0)
 """A purge may list the origin. So a rest of so many times its length follows, up to so many seconds."""
@@ -57,8 +54,8 @@ log = logging.getLogger(__name__)
 class Retainer:
     """The leader takes a turn now and then. Any controller may take one at any time, and stop anywhere."""
 
-    def __init__(self, core: "Core") -> None:
-        self._core = core
+    def __init__(self, core: purging.Purger, absentees: Absentees) -> None:
+        self._core, self._absentees = core, absentees
         self._state = core.catalog.state
         self._turn = asyncio.Lock()
         self._rechecked: object = None
@@ -178,7 +175,7 @@ class Retainer:
             due = [name for name, reason in judge(rule, by_site).items() if not reason]
             dated = {tag.name for tags in by_site.values() for tag in tags if tag.age}
             undated = [name for name in self._to_look_at(rule) if name not in dated]
-            by_site |= await self._core.absentees.tags(silent, rule, due, undated)
+            by_site |= await self._absentees.tags(silent, rule, due, undated)
 
         problem = f"nothing goes until {listed(silent)} can be asked"
         if any(map(self._core.sites.is_reachable, silent)):

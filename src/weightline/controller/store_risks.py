@@ -1,18 +1,21 @@
 """What could lose a version, although nothing is wrong yet."""
 
 import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
-from typing import TYPE_CHECKING
+from heapq import nsmallest
 
 from msgspec.structs import replace
 
+from weightline.controller.basics import Basics
+from weightline.controller.mirrors import Mirrors
 from weightline.origin.bucket import Gone
 from weightline.origin.store import Origin
+from weightline.policy.state import Transition
 from weightline.publish.sources.bucket_requests import keeps_versions
+from weightline.records.mirrors import Stored
 from weightline.records.reasons import WeightlineError
-
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
+from weightline.records.versions import Version
 
 POLL_S, LOOK_EVERY_S = 5.0, 3600.0
 ANSWER_S = 10.0
@@ -20,10 +23,23 @@ MOST_NAMED = 3
 
 
 class StoreRisks:
-    def __init__(self, core: "Core") -> None:
-        self._core = core
+    def __init__(self, core: Basics, mirrors: Mirrors) -> None:
+        self._core, self._mirrors = core, mirrors
         self._unversioned: list[str] = []
         self._share_a_disk = False
+        self._alone: set[str] = set()
+        """The versions that were in one store only, when the stores were `_judged_by`."""
+        self._judged_by: list[str] = []
+
+    def catalog_changed(self, transitions: list[Transition]) -> None:
+        records = (new or old for old, new in transitions if self._judged_by)
+        self._judge(each.name for each in records if isinstance(each, Version | Stored))
+
+    def _judge(self, names: Iterable[str]) -> None:
+        for name in names:
+            version = self._core.catalog.state.versions.get(name)
+            is_alone = version and not (version.purged or self._mirrors.is_mirrored(version))
+            (self._alone.add if is_alone else self._alone.discard)(name)
 
     def found(self) -> list[str]:
         core, stores = self._core, self._core.origin
@@ -34,13 +50,14 @@ class StoreRisks:
         ]
         if stores.bucket.checks_itself:
             return risks
-        living = (each for each in core.catalog.state.versions.values() if not each.purged)
-        if alone := sorted(each.name for each in living if not core.mirrors.is_mirrored(each)):
+        if (ids := [each.id for each in stores.every]) != self._judged_by:
+            self._judged_by = ids
+            self._judge(core.catalog.state.versions)
+        if alone := self._alone:
             more = f" and {len(alone) - MOST_NAMED} more" * (len(alone) > MOST_NAMED)
             cure = "`weightline mirrors` says why" if stores.mirrors else "see `weightline mirror add`"
-            risks.append(
-                f"one store, which does not check itself, has {', '.join(alone[:MOST_NAMED])}{more}; {cure}"
-            )
+            named = ", ".join(nsmallest(MOST_NAMED, alone))
+            risks.append(f"one store, which does not check itself, has {named}{more}; {cure}")
         return risks + ["the origin and its mirror lie on one device"] * self._share_a_disk
 
     async def run(self) -> None:

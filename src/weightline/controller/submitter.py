@@ -39,8 +39,16 @@ INTENT: ContextVar[Intent | None] = ContextVar("intent", default=None)
 class Submitter:
     """Sends commands to the leader, and sends them again when the leader changes."""
 
-    def __init__(self, clock: Clock, catalog: Catalog, mesh: Mesh, health: Health, rng: Random) -> None:
-        self.prepare: Callable[[Command], Awaitable[None]] | None = None
+    def __init__(
+        self,
+        clock: Clock,
+        catalog: Catalog,
+        mesh: Mesh,
+        health: Health,
+        rng: Random,
+        prepare: Callable[[Command], Awaitable[None]] | None = None,
+    ) -> None:
+        self.prepare = prepare
         """Imports the versions that a command names."""
         self._rng = rng
         self._clock = clock

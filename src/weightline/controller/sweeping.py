@@ -2,8 +2,8 @@
 
 import asyncio
 import logging
-from typing import TYPE_CHECKING
 
+from weightline.controller.purging import Purger
 from weightline.origin import layout
 from weightline.origin.listing import exists, whole_sizes
 from weightline.origin.store import Origin
@@ -14,9 +14,6 @@ from weightline.records.deltas import all_stored
 from weightline.records.levels import INDEX_LEVEL
 from weightline.records.manifests import FileEntry
 
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
-
 TICK_S = 0.5
 LOOK_EVERY_S = 30.0
 DAY_S = 86_400.0
@@ -24,7 +21,7 @@ DAY_S = 86_400.0
 log = logging.getLogger(__name__)
 
 
-async def keep_sweeping(core: "Core") -> None:
+async def keep_sweeping(core: Purger) -> None:
     catalog, swept_on = core.catalog, core.now() // DAY_S
     looked: object = None
     while True:
@@ -52,7 +49,7 @@ async def keep_sweeping(core: "Core") -> None:
                 log.info("cannot index or sweep the stores just now: %s", error)
 
 
-async def _seal_notes(core: "Core") -> None:
+async def _seal_notes(core: Purger) -> None:
     """Notes what this site saved under an earlier release, or before it was one."""
     bucket, cluster = core.origin.bucket, core.catalog.cluster
     if (seal := core.recovery.seal(core.recovery.facts)) and not await exists(bucket, seal):
@@ -62,7 +59,7 @@ async def _seal_notes(core: "Core") -> None:
         await bucket.put(seal, b"")
 
 
-async def _vouch_for_index(core: "Core", store: Origin) -> None:
+async def _vouch_for_index(core: Purger, store: Origin) -> None:
     """No controller of this cluster can write a hold without entries any more. A new cluster never has."""
     if not await exists(store.bucket, f"{COMPLETE}/{core.catalog.cluster}"):
         if core.catalog.state.versions or not await whole_sizes(store.bucket, COMPLETE):
@@ -71,7 +68,7 @@ async def _vouch_for_index(core: "Core", store: Origin) -> None:
             await store.bucket.put(f"{COMPLETE}/{cluster}", b"")
 
 
-async def sweep(core: "Core") -> None:
+async def sweep(core: Purger) -> None:
     """Deletes what unfinished publishes have left. While a file is known to be lost, any may be its last."""
 
     async def needed_among(files: tuple[FileEntry, ...]) -> set[str]:

@@ -10,7 +10,6 @@ import stat
 from collections.abc import AsyncGenerator, AsyncIterable, Iterator
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar
 
 from blake3 import blake3
 from msgspec import msgpack
@@ -20,7 +19,6 @@ from weightline.records.base import Data
 from weightline.records.catalog import Record
 from weightline.records.reasons import Code, WeightlineError
 
-R = TypeVar("R", bound=Record)
 Pairs = list[tuple[bytes, bytes]]
 
 _TITLE = b"weightline catalog backup\n"
@@ -96,11 +94,11 @@ def read_backup(path: Path) -> Iterator[Pairs]:
     return (msgpack.decode(frame, type=Pairs) for frame in frames)
 
 
-def records_in(path: Path, kind: type[R]) -> Iterator[R]:
+def records_in(path: Path, *kinds: type[Record]) -> Iterator[Record]:
     """The file must have passed `check_backup`."""
-    prefix = codec.key_of(kind, "")
-    pairs = (pair for pairs in read_backup(path) for pair in pairs)
-    return (codec.decode(kind, key, value) for key, value in pairs if key.startswith(prefix))
+    for key, value in (pair for pairs in read_backup(path) for pair in pairs):
+        if (kind := codec.parse_key(key)[0]) and kind in kinds:
+            yield codec.decode(kind, key, value)
 
 
 def _take_info(frames: Iterator[bytes]) -> bytes:

@@ -164,12 +164,19 @@ class Etcd:
         """The keys and values of a range, in order. No page spans a kind of large records and another."""
         edges = (edge for prefix in _PAGE_KEYS_OF_LARGE_KINDS for edge in codec.prefix_range(prefix))
         cuts = sorted({*keys, *(edge for edge in edges if keys[0] < edge < keys[1])})
+        pages = (page for keys in pairwise(cuts) async for page in self._pages(*keys, revision))
+        coming = asyncio.ensure_future(anext(pages, None))
         self.being_read[revision] += 1
         try:
-            for start, end in pairwise(cuts):
-                async for page in self._pages(start, end, revision):
-                    yield page
+            while (page := await coming) is not None:
+                # The request leaves in the second turn, and etcd then works while the caller does.
+                coming = asyncio.ensure_future(anext(pages, None))
+                for _ in range(2):
+                    await asyncio.sleep(0)
+                yield page
         finally:
+            if not (coming.cancel() or coming.cancelled()):
+                coming.exception()
             self.being_read -= Counter([revision])
 
     async def _pages(self, start: bytes, end: bytes, revision: int) -> AsyncIterator[Sequence[Any]]:

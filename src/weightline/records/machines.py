@@ -3,6 +3,9 @@
 from collections import Counter
 from collections.abc import Sequence
 from enum import StrEnum
+from sys import intern
+
+from msgspec.structs import force_setattr
 
 from weightline.records.base import Data
 from weightline.records.deadlines import Deadline
@@ -215,6 +218,10 @@ class Inventory(Data, tag="inventory"):
     def held(self) -> tuple[str, ...]:
         """Every version of which good files would go with the machine."""
         return (*self.versions, *self.unsynced, *self.remains)
+
+    def __post_init__(self) -> None:
+        # A controller has two of these for each machine, and they mostly name the same few versions.
+        force_setattr(self, "versions", tuple(map(intern, self.versions)))
 
     @property
     def unlisted(self) -> tuple[str, ...]:

@@ -21,7 +21,7 @@ from tests.support.agent.confined import (
     write,
 )
 from tests.support.agent.launcher import launcher, until
-from weightline.agent.launcher import allow_list, mount_table
+from weightline.agent.launcher import mount_table, needs
 from weightline.agent.launcher.keeper_record import Exposure
 from weightline.agent.launcher.named_paths import named_in
 from weightline.agent.launcher.runtimes import load_runtimes
@@ -202,7 +202,7 @@ def test_nothing_looks_into_a_mount_that_may_never_answer(home, monkeypatch):
     exposure = Exposure(
         store=f"{home}/disk/store", own=[], secrets=secrets, named=named, expose=[], has_daemon=False
     )
-    assert allow_list.AllowList(exposure, {}).shows(f"{home}/fuse/file")
+    assert needs.allow_list_for(exposure, {}).shows(f"{home}/fuse/file")
     assert not [path for path in looked_at if "/dead" in path or "/fuse" in path.removeprefix("/dev/fuse")]
 
 

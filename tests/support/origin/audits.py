@@ -82,7 +82,7 @@ class Fleet(Controllers):
             format=3,
         )
         telemetry = SimpleNamespace(reports=self.reports, presence=self._presence)
-        self.holders = Holders(self.catalog, telemetry, self._ask, origin)
+        self.holders = Holders(self.catalog, telemetry, self._ask, origin, None, None)
         self.examiner = Examiner(origin.bucket, origin.copies)
         self.departures = Departures(
             self.catalog, self.holders, self.leader, self._evidence, self.reports, time.monotonic, AsyncMock()

@@ -73,7 +73,9 @@ class World(Cluster):
         self.loop = asyncio.SelectorEventLoop()
         self.loop.time = lambda: self.now
         self.loaded, self.recovering, self.format, self.linked_in = True, False, LEVEL, {}
-        self.holders_of = Holders(self, self, self.vouch, SimpleNamespace(claims_beyond=self.no_claims))
+        self.holders_of = Holders(
+            self, self, self.vouch, SimpleNamespace(claims_beyond=self.no_claims), None, None
+        )
         self.cluster = "only"
         audit = SimpleNamespace(look_into=lambda _: asyncio.sleep(0))
         stores = Stores(OriginAccess(url="https://origin"))

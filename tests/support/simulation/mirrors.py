@@ -61,7 +61,7 @@ class WithMirror(SharedNames):
         opened, core.origin.open = core.origin.open, open_mirror
         for work in (
             core.mirrors.run,
-            core.upkeep.run,
+            core.keep_up_stores,
             core.audit.run,
             core.origin_probe.run,
             core.promotion.run,

@@ -241,7 +241,7 @@ class SharedNames:
 
         async def ask(api: Api) -> bool:
             answers: list[ProvingTurn] = []
-            await api.core._sessions.on_proving("m0", Proving(0, name, by="reading"), answers.append)
+            await api.core._serve_agent("m0", Proving(0, name, by="reading"), answers.append)
             return answers[0].turn.counts_s is not None
 
         def trusted_holders() -> set[str]:

@@ -38,7 +38,7 @@ def test_a_version_is_stored_with_its_whole_manifest_as_in_every_release():
 
 def test_a_scheduler_takes_in_held_versions_in_less_memory_than_their_manifests_alone_need():
     stored = [codec.write_of(Version(f"m:{n}", manifest(n), 1, 0.0)) for n in range(500)]
-    scheduler, unpacked = Scheduler(SchedulerSettings(), Random(0)), versions._unpacked.cache_info().misses
+    scheduler, unpacked = Scheduler(SchedulerSettings(), Random(0)), versions._unpacked.cache_info()
     tracemalloc.start()
     try:
         for pair in stored:
@@ -49,5 +49,5 @@ def test_a_scheduler_takes_in_held_versions_in_less_memory_than_their_manifests_
         assert taken < tracemalloc.get_traced_memory()[0] - taken
     finally:
         tracemalloc.stop()
-    assert versions._unpacked.cache_info().misses == unpacked
+    assert versions._unpacked.cache_info() == unpacked
     assert [each.manifest for each in scheduler.state.versions.values()] == manifests

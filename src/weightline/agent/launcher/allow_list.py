@@ -7,12 +7,11 @@ from weightline.agent.launcher import mount_table
 from weightline.agent.launcher.keeper_record import SERVER_HOME, Exposure
 from weightline.agent.launcher.machine_tree import MachineTree
 from weightline.agent.launcher.mount_table import within
-from weightline.agent.launcher.needs import Needs
 from weightline.agent.launcher.system_paths import KERNELS, MIXED
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Container, Iterable
+    from collections.abc import Callable, Container, Iterable
 
 _MOST_ENTRIES = 1000
 """Of a folder that is shown entry by entry. Each takes a mount."""
@@ -34,8 +33,13 @@ class Unhideable(OSError):
 class AllowList:
     """Every path in it is real: no link lies on the way to it."""
 
-    def __init__(self, exposure: Exposure, environment: dict[str, str]) -> None:
-        """Raises OSError."""
+    def __init__(
+        self,
+        exposure: Exposure,
+        environment: dict[str, str],
+        gather: "Callable[[AllowList, MachineTree], None]",
+    ) -> None:
+        """`gather` tells it of the paths that the server needs. Raises OSError."""
         self.shown: dict[str, bool] = {}
         """What is mounted from the machine, and whether each is a folder."""
         self._links: dict[str, str] = {}
@@ -56,7 +60,7 @@ class AllowList:
         if exposure.home.startswith("/"):
             self._guard(self._tree.resolve(exposure.home)[0])
             self._caches |= {self._resolve_open(environment.get("TMPDIR", ""))[0]} - {""}
-        Needs(self, self._tree, environment).gather(exposure)
+        gather(self, self._tree)
         self._leave_out_secrets()
 
     @property

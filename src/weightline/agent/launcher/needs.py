@@ -3,6 +3,7 @@
 import os
 import stat
 
+from weightline.agent.launcher.allow_list import AllowList
 from weightline.agent.launcher.keeper_record import Exposure
 from weightline.agent.launcher.machine_tree import MachineTree, read
 from weightline.agent.launcher.named_paths import library_folders, named_in, relative_in
@@ -18,10 +19,6 @@ from weightline.agent.launcher.system_paths import (
     SYSTEM,
     SYSTEM_PREFIXES,
 )
-
-TYPE_CHECKING = False
-if TYPE_CHECKING:
-    from weightline.agent.launcher.allow_list import AllowList
 
 _SCRIPT_BYTES = 256 * 1024
 _SCRIPT_DEPTH = 2
@@ -40,10 +37,17 @@ _DISTRIBUTION = ("/usr/bin", "/usr/sbin", "/bin", "/sbin")
 """The scripts in these name much that they never use."""
 
 
+def allow_list_for(exposure: Exposure, environment: dict[str, str]) -> AllowList:
+    """Raises OSError."""
+    return AllowList(
+        exposure, environment, lambda made, tree: Needs(made, tree, environment).gather(exposure)
+    )
+
+
 class Needs:
     """Tells an allow list of each path. What that hides is never read."""
 
-    def __init__(self, allowed: "AllowList", tree: MachineTree, environment: dict[str, str]) -> None:
+    def __init__(self, allowed: AllowList, tree: MachineTree, environment: dict[str, str]) -> None:
         self._allowed = allowed
         self._tree = tree
         self._search = [each for each in environment.get("PATH", os.defpath).split(":") if each[:1] == "/"]

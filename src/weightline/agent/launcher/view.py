@@ -11,7 +11,7 @@ import stat
 
 from weightline.agent import kernel
 from weightline.agent.launcher import hub_cache, mounting, wrappers
-from weightline.agent.launcher.allow_list import TEMPORARY, AllowList
+from weightline.agent.launcher.allow_list import TEMPORARY
 from weightline.agent.launcher.keeper_record import (
     HUB,
     MODELS,
@@ -23,6 +23,7 @@ from weightline.agent.launcher.keeper_record import (
 )
 from weightline.agent.launcher.mount_table import COVER, mounts, within
 from weightline.agent.launcher.mounting import BIND, NODEV, NOEXEC, NOSUID, REC, SHARED, mount
+from weightline.agent.launcher.needs import allow_list_for
 from weightline.agent.launcher.system_paths import HOME_CACHES, MODELS_CODE
 
 STAGE = "/proc/sys"
@@ -60,7 +61,7 @@ class Builder:
         """`private_copy` is the folder that goes on top of the staged copy."""
         self._exposure = exposure
         self._private_copy = private_copy
-        self._allowed = allowed = AllowList(exposure, environment)
+        self._allowed = allowed = allow_list_for(exposure, environment)
         self._store = allowed.real(exposure.store)
         home = environment.get("HOME", "")
         usual = *TEMPORARY, environment.get("TMPDIR", ""), home

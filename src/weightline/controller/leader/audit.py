@@ -63,17 +63,21 @@ class Audit:
         now: Callable[[], float],
         reports: Mapping[str, Report],
         origin: Origin,
+        *,
+        ask_trusted_site: Callable[[Version], Awaitable[list[Damage]]] = lambda _: asyncio.sleep(0, []),
+        found_elsewhere: Callable[[], set[tuple[str, str]]] = set,
+        site_with: Callable[[str], str | None] = lambda _: None,
+        mirrored_among: Callable[[Version, set[str]], Awaitable[set[str]]] = lambda *_: asyncio.sleep(
+            0, set()
+        ),
+        on_suspected: Callable[[str, Collection[str]], None] = lambda *_: None,
     ) -> None:
-        self.ask_trusted_site: Callable[[Version], Awaitable[list[Damage]]]
+        self.ask_trusted_site = ask_trusted_site
         """A guest has it read the origin in its place."""
-        self.found_elsewhere: Callable[[], set[tuple[str, str]]] = set
-        """The other sites' findings, in the form of `_heeded`."""
-        self.site_with: Callable[[str], str | None] = lambda _: None
-        self.mirrored_among: Callable[[Version, Collection[str]], Awaitable[set[str]]] = lambda *_: (
-            asyncio.sleep(0, set())
-        )
-        self.on_suspected: Callable[[str, Collection[str]], None] = lambda *_: None
-        """Somebody has found these files of that version wanting, perhaps in a mirror."""
+        self.found_elsewhere, self.site_with = found_elsewhere, site_with
+        """The other sites' findings, in the form of `_heeded`, and a site that has a version."""
+        self.mirrored_among, self.on_suspected = mirrored_among, on_suspected
+        """The second hears that somebody has found files of a version wanting, perhaps in a mirror."""
         self._origin = origin
         self._reports = reports
         self._catalog = catalog
@@ -82,6 +86,8 @@ class Audit:
         self._leads = leads
         self._now = now
         self._broken: set[str] = set()
+        self._damage: dict[str, dict[str, Damage]] = {}
+        """What is on record for those, by SHA-256 and then by version."""
         self._due: set[str] = set()
         """Versions that the leader examines at once."""
         self._changed_files: set[str] = set()
@@ -116,7 +122,11 @@ class Audit:
                 self._changed_files.update(each.sha256 for each in {*before} ^ {*version.damage})
                 if version.damage != before and MAX_DAMAGE in (len(before), len(version.damage)):
                     self._changed_files.update(file.sha256 for file in version.manifest.files)
+                for each in before:
+                    self._damage.get(each.sha256, {}).pop(version.name, None)
                 if new and version.origin_broken and not version.purged:
+                    for each in version.damage:
+                        self._damage.setdefault(each.sha256, {})[version.name] = each
                     if version.name not in self._broken or version.damage != before:
                         self._due.add(version.name)
                     self._broken.add(version.name)
@@ -203,8 +213,9 @@ class Audit:
 
     def _known_damage(self, version: Version) -> dict[str, Damage]:
         """By SHA-256, whichever version it is on record for."""
-        versions = self._catalog.state.versions
-        recorded = [each for name in self._broken if name in versions for each in versions[name].damage]
+        recorded = [
+            each for file in version.manifest.files for each in self._damage.get(file.sha256, {}).values()
+        ]
         # The one that trusts the fewest copies comes last.
         recorded.sort(key=lambda each: (not each.newest, each.newest))
         return _suspects(version) | {each.sha256: each for each in recorded}

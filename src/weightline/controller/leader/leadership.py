@@ -66,6 +66,7 @@ class Leadership:
         telemetry: Telemetry,
         rng: Random,
         amend: Amendment | None = None,
+        origin_is_away: Callable[[str], bool] = lambda _: False,
     ) -> None:
         planner = PlannerSettings(
             link_bytes_per_s=config.link_bytes_per_s,
@@ -82,7 +83,7 @@ class Leadership:
             self._settings = amend(self._settings)
         self._rng = rng
         self.entrances = Entrances(config.link_bytes_per_s, config.wan_bytes_per_s)
-        self.origin_is_away: Callable[[str], bool] = lambda _: False
+        self._origin_is_away = origin_is_away
         self.scheduler = self._new_scheduler()
         self._clock = clock
         self._catalog = catalog
@@ -288,7 +289,7 @@ class Leadership:
 
     def _new_scheduler(self) -> Scheduler:
         rng = Random(self._rng.random())
-        return Scheduler(self._settings, rng, self.entrances, lambda name: self.origin_is_away(name))
+        return Scheduler(self._settings, rng, self.entrances, self._origin_is_away)
 
     def _rebuild(self) -> None:
         catalog, now = self._catalog, self._clock.now()

@@ -5,8 +5,10 @@ import logging
 from bisect import bisect_left
 from collections.abc import AsyncIterator
 from contextlib import suppress
-from typing import TYPE_CHECKING
 
+from weightline.controller.basics import Basics
+from weightline.controller.leader.upkeep import Upkeep
+from weightline.controller.mirrors import Mirrors
 from weightline.origin.bucket import Gone
 from weightline.origin.layout import Kind
 from weightline.origin.mirroring import files_of, sound_copies
@@ -15,9 +17,6 @@ from weightline.records.commands import RecordStores
 from weightline.records.mirrors import ScrubPlace
 from weightline.records.reasons import WeightlineError
 from weightline.records.sites import ORIGIN
-
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
 
 PAUSE_S, SAMPLES = 10.0, 3
 SCRUB_AFTER_S = 3600.0
@@ -33,8 +32,8 @@ log = logging.getLogger(__name__)
 class Scrub:
     """The leader runs it. It reads only the versions that its site is in charge of."""
 
-    def __init__(self, core: "Core") -> None:
-        self._core, self._catalog, self._upkeep = core, core.catalog, core.upkeep
+    def __init__(self, core: Basics, mirrors: Mirrors, upkeep: Upkeep) -> None:
+        self._core, self._catalog, self._mirrors, self._upkeep = core, core.catalog, mirrors, upkeep
         self._free_at = 0.0
 
     async def sample(self) -> None:
@@ -99,7 +98,7 @@ class Scrub:
             claim = await upkeep.claim_of(name)
             if core.now() < claim.at + SCRUB_AFTER_S:
                 return
-            if core.mirrors.site_in_charge(claim.terms.only_in):
+            if self._mirrors.site_in_charge(claim.terms.only_in):
                 if claim.terms.only_in:
                     await upkeep.look(name, is_fresh=False)  # That site may never have heard of it.
             elif upkeep.is_purged(name):

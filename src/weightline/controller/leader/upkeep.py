@@ -7,17 +7,17 @@ other may both do it, which costs only a second copy.
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 from itertools import islice
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from weightline.catalog.archive import with_files
 from weightline.common.chunks import Buffer
 from weightline.common.waiting import within
-from weightline.controller.leader.scrub import Scrub
+from weightline.controller.basics import Basics
+from weightline.controller.mirrors import Mirrors
 from weightline.controller.sessions.file_users import FileUsers
 from weightline.origin import mirroring
 from weightline.origin.bucket import Gone
@@ -41,9 +41,6 @@ from weightline.records.rulings import Ruling, Taken
 from weightline.records.sites import ORIGIN
 from weightline.records.versions import Version
 from weightline.sites.calls import Call
-
-if TYPE_CHECKING:
-    from weightline.controller.core import Core
 
 POLL_S, IDLE_POLL_S = 0.2, 1.0
 RETRY_S = 5.0
@@ -71,9 +68,11 @@ LOOK = Call("look_at_stores", Look, Stored)
 class Upkeep:
     """Any controller may look at a version and record what it saw. The leader acts on those records."""
 
-    def __init__(self, core: "Core") -> None:
-        self._core = core
-        self._catalog, self._stores, self._mirrors = core.catalog, core.origin, core.mirrors
+    def __init__(
+        self, core: Basics, mirrors: Mirrors, deleting: Callable[[], AbstractContextManager[None]]
+    ) -> None:
+        self._core, self._deleting = core, deleting
+        self._catalog, self._stores, self._mirrors = core.catalog, core.origin, mirrors
         self._rng = core.sites.home.rng
         self._file_users = FileUsers(core.catalog)
         self._to_look: dict[str, set[str] | None] = {}
@@ -86,12 +85,8 @@ class Upkeep:
         self._surveyed: object = None
         core.sites.serve(LOOK, lambda _, asked: self._answer(asked))
 
-    async def run(self) -> None:
-        steps: list[Callable[[], Awaitable[None]]] = [
-            self._look_at_due,
-            (scrub := Scrub(self._core)).sample,
-            scrub.go_round,
-        ]
+    async def run(self, *further_steps: Callable[[], Awaitable[None]]) -> None:
+        steps = [self._look_at_due, *further_steps]
         steps += [partial(self._work_on, queue) for queue in (self._to_mend, self._to_fill, self._to_hash)]
         async with asyncio.TaskGroup() as tasks:
             for step in steps:
@@ -427,7 +422,7 @@ class Upkeep:
         manifest = all_stored(claim.manifest, claim.delta)
         uses = await self._file_users.of({file.sha256 for file in manifest.files})
         needed = {file.sha256 for version, file in uses if version != manifest.version}
-        with self._core.promotion.one_origin(deleting=True):
+        with self._deleting():
             await store.clear(manifest, needed)
 
     def is_away(self, store: Origin) -> bool:

@@ -33,7 +33,6 @@ from weightline.policy.orders import (
 )
 from weightline.policy.state import Transition, machines_in
 from weightline.protocol.messages import (
-    Admitted,
     Answer,
     Claim,
     ClaimRefused,
@@ -53,7 +52,6 @@ from weightline.protocol.messages import (
 )
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import AdoptServers, ClaimPod, Command, DrainBy, Outcome, RegisterAgent
-from weightline.records.crossings import Passage
 from weightline.records.custody import Custody, CustodyOrders
 from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
@@ -138,12 +136,21 @@ class AgentSessions:
         health: Health,
         relay: Relay,
         submit: Callable[[Command], Awaitable[Outcome]],
+        *,
+        on_answer: Callable[[str, Answer], None] = lambda *_: None,
+        on_still_revoked: Callable[[tuple[bytes, ...]], None] = lambda _: None,
+        serve: Callable[
+            [str, GivingUp | Proving | Visited, Callable[[ToAgent], None]], Coroutine[None, None, None]
+        ] = lambda *_: asyncio.sleep(0),
+        mirrors: Callable[[], tuple[tuple[Mirror, ...], str]] = lambda: ((), ""),
+        sign: Callable[[bytes], bytes] = lambda _: b"",
     ) -> None:
-        self.on_answer: Callable[[str, Answer], None] = lambda *_: None
-        self.on_still_revoked: Callable[[tuple[bytes, ...]], None] = lambda _: None
-        self.on_giving_up: Callable[[str, GivingUp, Callable[[ToAgent], None]], Coroutine[None, None, None]]
-        self.on_visited: Callable[[str, Visited, Callable[[Passage], None]], Coroutine[None, None, None]]
-        self.on_proving: Callable[[str, Proving, Callable[[ToAgent], None]], Coroutine[None, None, None]]
+        self.on_answer, self.on_still_revoked, self._serve, self.mirrors = (
+            on_answer,
+            on_still_revoked,
+            serve,
+            mirrors,
+        )
         self._clock = clock
         self._catalog = catalog
         self._health = health
@@ -168,8 +175,7 @@ class AgentSessions:
         self._early_guidance: dict[str, Guidance] = {}
         self._directory: tuple[Any, ...] = ((), (), ())
         """The controllers and the mirrors, as the last Welcome gave them."""
-        self.mirrors: Callable[[], tuple[tuple[Mirror, ...], str]] = lambda: ((), "")
-        self.revocations = Revocations()
+        self.revocations = Revocations(sign)
         self._largest = LargestVersion()
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -364,17 +370,11 @@ class AgentSessions:
             case Leave() if active and not session.announcing:
                 session.announcing = True
                 self._spawn(self._announce(session, message.deadline.shifted(self._clock.now())))
-            case GivingUp() if active:
-                self._spawn(self.on_giving_up(session.name, message, session.channel.send))
+            case GivingUp() | Proving() if active:
+                self._spawn(self._serve(session.name, message, session.channel.send))
             # An image that is behind may not know that the visitor's site has been removed.
-            case Visited(id=number) if active and self._health.still_s <= STALE_AFTER_S:
-                self._spawn(
-                    self.on_visited(
-                        session.name, message, lambda answer: session.channel.send(Admitted(number, answer))
-                    )
-                )
-            case Proving() if active:
-                self._spawn(self.on_proving(session.name, message, session.channel.send))
+            case Visited() if active and self._health.still_s <= STALE_AFTER_S:
+                self._spawn(self._serve(session.name, message, session.channel.send))
             case StillRevoked() if active and session.owes_proofs:
                 session.owes_proofs = False
                 self.on_still_revoked(message.proofs)

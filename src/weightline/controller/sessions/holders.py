@@ -60,6 +60,8 @@ class Holders:
         telemetry: Telemetry,
         ask: Callable[[str, Query], Awaitable[Answer]],
         origin: Origin,
+        uses_elsewhere: Callable[[frozenset[str], tuple[FileEntry, ...]], Awaitable[list[FileUses]]],
+        repeat_purge: Callable[[str], Awaitable[bool]],
     ) -> None:
         self._catalog = catalog
         self._telemetry = telemetry
@@ -67,8 +69,7 @@ class Holders:
         self._origin = origin
         self._file_users = FileUsers(catalog)
         self.other_versions = OtherVersions(catalog, origin)
-        self.uses_elsewhere: Callable[[frozenset[str], tuple[FileEntry, ...]], Awaitable[list[FileUses]]]
-        self.repeat_purge: Callable[[str], Awaitable[bool]]
+        self.uses_elsewhere, self.repeat_purge = uses_elsewhere, repeat_purge
 
     async def answer(
         self, machine: str, asked: GivingUp, send: Callable[[Needed | HoldersReading | Vouched], None]

@@ -34,7 +34,6 @@ class Questions:
         self._ids = itertools.count(rng.getrandbits(62))
         self._asked: dict[int, asyncio.Future[Answer]] = {}
         self._passed_on: dict[tuple[str, int], str] = {}
-        sessions.on_answer = self._pass_back
 
     async def ask(self, machine: str, ask: Query) -> Answer:
         loop = asyncio.get_running_loop()
@@ -81,7 +80,7 @@ class Questions:
             presence is Presence.UNKNOWN and machine in self._telemetry.reports
         )
 
-    def _pass_back(self, machine: str, answer: Answer) -> None:
+    def pass_back(self, machine: str, answer: Answer) -> None:
         if asker := self._passed_on.pop((machine, answer.id), None):
             self._mesh.send(asker, answer)
 

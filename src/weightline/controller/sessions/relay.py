@@ -23,10 +23,16 @@ STUDIED_A_TICK = 100
 class Relay:
     """Exchanges agents' reports and presence with the other controllers."""
 
-    def __init__(self, clock: Clock, mesh: Mesh, telemetry: Telemetry) -> None:
-        self.on_news: Callable[[list[Report | Inventory]], None] = lambda _: None
-        self.on_progress: Callable[[dict[str, Report]], None] = lambda _: None
-        self.on_arrival: Callable[[str], None] = lambda _: None
+    def __init__(
+        self,
+        clock: Clock,
+        mesh: Mesh,
+        telemetry: Telemetry,
+        on_news: Callable[[list[Report | Inventory]], None] = lambda _: None,
+        on_progress: Callable[[dict[str, Report]], None] = lambda _: None,
+        on_arrival: Callable[[str], None] = lambda _: None,
+    ) -> None:
+        self.on_news, self.on_progress, self.on_arrival = on_news, on_progress, on_arrival
         self._clock = clock
         self._mesh = mesh
         self._telemetry = telemetry

@@ -33,8 +33,8 @@ class Revocations:
     An agent gets the whole list only if its digest differs, and from then on only what is added.
     """
 
-    def __init__(self) -> None:
-        self.sign: Callable[[bytes], bytes] = lambda _: b""
+    def __init__(self, sign: Callable[[bytes], bytes] = lambda _: b"") -> None:
+        self.sign = sign
         self._names: dict[str, str] = {}
         self._whole: Revoked | None = None
         self.listed: dict[str, None] = {}

@@ -12,6 +12,7 @@ from weightline.etcd.backup import read_backup
 from weightline.etcd.census import check_keys_and_values
 from weightline.etcd.client import SLOW_CALL_S, Etcd, slices
 from weightline.etcd.lasting import Lasting, new_cluster_id
+from weightline.etcd.reads import read_records
 from weightline.etcd.reconciling import Restoration, reconcile
 from weightline.etcd.supervisor.rejoin import Bootstrap, Rejoin
 from weightline.etcd.supervisor.straying import StrayedError, has_strayed
@@ -91,10 +92,11 @@ async def _write(etcd: Etcd, writes: Iterable[staging.Write]) -> None:
 async def _read(etcd: Etcd, lasting: Lasting) -> CatalogState:
     """The live records. Manifests are large, so it leaves out the versions of which no fact is known."""
     state, named = CatalogState(), {*lasting.retired, *lasting.purged, *lasting.findings}
-    for kind in state.tables:
+    for version in (await read_records(etcd, Version, sorted(named), 0, 0)).values():
+        state.apply(version)
+    for kind in (kind for kind in state.tables if kind is not Version):
         async for page in etcd.pages(codec.prefix_range(codec.PREFIXES[kind]), 0):
             async for part in slices(page):
                 for pair in part:
-                    if kind is not Version or codec.parse_key(pair.key)[1] in named:
-                        state.apply(codec.decode(kind, pair.key, pair.value))
+                    state.apply(codec.decode(kind, pair.key, pair.value))
     return state
