@@ -12,6 +12,7 @@ import psutil
 import tomli_w
 from msgspec import convert
 
+from tests.support.processes import all_processes
 from weightline.agent.launcher.keeper_record import MODELS
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.agent.launcher.runtimes import RuntimesWatcher
@@ -203,7 +204,7 @@ async def launcher(home: Path, runtimes: dict[str, Any], **settings: Any) -> Asy
 
 
 def marked(variable: str, value: object) -> list[psutil.Process]:
-    everyone = psutil.process_iter(["environ"])
+    everyone = all_processes("environ")
     return [process for process in everyone if (process.info["environ"] or {}).get(variable) == str(value)]
 
 

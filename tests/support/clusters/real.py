@@ -17,6 +17,7 @@ from typing import IO
 import psutil
 
 from tests.support.clusters.local import PATIENCE_S, eventually
+from tests.support.processes import all_processes
 from weightline.client import Client
 from weightline.lab.disks import remove_tree
 from weightline.net.pki.identity import Credentials
@@ -176,7 +177,7 @@ class RealCluster:
         for process in self.processes.values():
             process.kill()
             process.wait()
-        for other in psutil.process_iter(["environ"]):
+        for other in all_processes("environ"):
             if (
                 (other.info["environ"] or {})
                 .get("WEIGHTLINE_AGENT_DIR", "")

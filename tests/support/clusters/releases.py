@@ -14,6 +14,7 @@ from msgspec import msgpack
 from tests.support.clusters.local import eventually, sha256_of_files, write_model
 from tests.support.clusters.real import RealCluster, real_cluster
 from tests.support.paths import REPOSITORY
+from tests.support.processes import all_processes
 from tests.support.publish.stores import installed
 from weightline.etcd import codec
 
@@ -101,7 +102,7 @@ def stored_formats(cluster: RealCluster) -> set[int]:
 
 
 def server_ids(cluster: RealCluster) -> set[int]:
-    folders = {p.pid: p.info["environ"] or {} for p in psutil.process_iter(["environ"])}
+    folders = {p.pid: p.info["environ"] or {} for p in all_processes("environ")}
     return {pid for pid, seen in folders.items() if str(cluster.root) in seen.get("WEIGHTLINE_MODEL_DIR", "")}
 
 

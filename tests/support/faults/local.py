@@ -23,6 +23,7 @@ from tests.support.faults.load import DISK_BYTES, Load
 from tests.support.faults.models import runtimes_toml
 from tests.support.faults.record import Recorder
 from tests.support.faults.scenario import expecting, until
+from tests.support.processes import all_processes
 
 ROOMY = "8g"
 SLOW_KINDS = ("delay", "loss", "slow_link", "slow_disk", "trickle", "firewall")
@@ -107,7 +108,7 @@ class Local:
     def process(self, node: str) -> psutil.Process:
         """The node's own process is the oldest with this cluster's configuration file as its argument."""
         config = str(self.config_of(node))
-        own = [one for one in psutil.process_iter(["cmdline"]) if config in (one.info["cmdline"] or ())]
+        own = [one for one in all_processes("cmdline") if config in (one.info["cmdline"] or ())]
         if not own:
             raise RuntimeError(f"{node} has exited by itself; see its log")
         return min(own, key=psutil.Process.create_time)

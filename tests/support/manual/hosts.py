@@ -11,13 +11,12 @@ from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 
-import psutil
-
 from tests.support.clusters.local import PATIENCE_S, eventually, sha256_of_files, write_model
 from tests.support.clusters.real import RealCluster, real_cluster
 from tests.support.manual.pages import Block, Command, blocks
 from tests.support.manual.shell import Shell
 from tests.support.paths import REPOSITORY
+from tests.support.processes import all_processes
 
 MACHINES = ("gpu1", "gpu2", "gpu3")
 CONTROLLERS = ("ctl1", "ctl2", "ctl3")
@@ -166,7 +165,7 @@ class Hosts:
 
 
 def processes_of(start_ids: set[str]) -> set[int]:
-    running = psutil.process_iter(["environ"])
+    running = all_processes("environ")
     return {p.pid for p in running if (p.info["environ"] or {}).get("WEIGHTLINE_START_ID") in start_ids}
 
 

@@ -7,7 +7,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -19,6 +18,7 @@ from tests.support.clusters.local import (
     run_replicas,
     sha256_of_files,
 )
+from tests.support.processes import all_processes
 from weightline.client import State
 from weightline.common import config
 from weightline.lab.disks import flip_byte, used_bytes
@@ -186,7 +186,7 @@ def test_a_fetch_that_failed_keeps_none_of_its_files_open(cluster, client, versi
 
     def open_files() -> list[str]:
         config_file = str(cluster.layout.config("m0"))
-        (agent,) = (p for p in psutil.process_iter(["cmdline"]) if config_file in (p.info["cmdline"] or ()))
+        (agent,) = (p for p in all_processes("cmdline") if config_file in (p.info["cmdline"] or ()))
         return [file.path for file in agent.open_files() if "/staging/" in file.path]
 
     (tmp_path / "sitecustomize.py").write_text(FULL_DISK_AND_NO_COLLECTOR)

@@ -21,6 +21,7 @@ from tests.support.clusters.local import (
     sha256_of_files,
     write_model,
 )
+from tests.support.processes import all_processes
 from tests.support.servers import engine
 from weightline.agent.launcher import private_copy
 from weightline.agent.launcher.keeper_record import SERVER_HOME
@@ -108,7 +109,7 @@ class Machine:
         """The server's model folder, as it sees it."""
         server = next(
             process
-            for process in psutil.process_iter(["environ"])
+            for process in all_processes("environ")
             if (process.info["environ"] or {}).get("WEIGHTLINE_START_ID") == start.id
         )
         return Path(f"/proc/{server.pid}/root{SERVER_HOME}/models/m@1")

@@ -19,6 +19,7 @@ from tests.support.clusters.local import (
     run_replicas,
     sha256_of_files,
 )
+from tests.support.processes import all_processes
 from weightline.agent.launcher.ports import Port
 from weightline.client import State
 from weightline.common.config import AgentConfig, load
@@ -136,7 +137,7 @@ def server_of(start) -> psutil.Process:
     def is_ours(process: psutil.Process) -> bool:
         return (process.info["environ"] or {}).get("WEIGHTLINE_START_ID") == start.id
 
-    found = list(filter(is_ours, psutil.process_iter(["environ"])))
+    found = list(filter(is_ours, all_processes("environ")))
     return next(process for process in found if process.parent() not in found)
 
 
@@ -254,9 +255,7 @@ def test_a_restarted_agent_adopts_its_servers_and_learns_what_became_of_them(
     (pin,) = run_replicas(cluster, version, runtime="pin")
     (late,) = client.start(version, runtime="late", params={"flag": str(tmp_path / "flag")})
     reaches(client, late, State.PLACED)
-    eventually(
-        lambda: any("flag" in " ".join(p.info["cmdline"] or ()) for p in psutil.process_iter(["cmdline"]))
-    )
+    eventually(lambda: any("flag" in " ".join(p.info["cmdline"] or ()) for p in all_processes("cmdline")))
     server = server_of(lives)
     cluster.fault("crash", "m0")
     server_of(dies).kill()
@@ -279,7 +278,7 @@ def test_a_start_placed_just_before_a_crash_runs_unless_the_machine_died(
 ):
     def keepers() -> list[psutil.Process]:
         folder = str(cluster.layout.disk("m0").resolve())
-        everyone = psutil.process_iter(["environ"])
+        everyone = all_processes("environ")
         return [p for p in everyone if (p.info["environ"] or {}).get("WEIGHTLINE_AGENT_DIR") == folder]
 
     eventually(lambda: not keepers())

@@ -7,7 +7,6 @@ import subprocess
 from contextlib import closing, suppress
 from pathlib import Path
 
-import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -30,6 +29,7 @@ from tests.support.clusters.restoring import (
     set_up_afresh,
 )
 from tests.support.clusters.sessions import call, next_of
+from tests.support.processes import all_processes
 from weightline.client import Client
 from weightline.etcd import backup as backups
 from weightline.protocol.messages import Hello, Manifests
@@ -161,7 +161,7 @@ def test_a_new_cluster_takes_over_the_machines_of_a_lost_one_with_their_servers(
         }
 
         def servers() -> set[int]:
-            running = psutil.process_iter(["environ"])
+            running = all_processes("environ")
             return {p.pid for p in running if (p.info["environ"] or {}).get("WEIGHTLINE_START_ID") in starts}
 
         def restore() -> None:

@@ -2,13 +2,13 @@
 
 import re
 
-import psutil
 import pytest
 import tomli_w
 from playwright.sync_api import expect
 
 from tests.support.clusters.console import access, await_on_map, browser_page, needs_chromium, page
 from tests.support.clusters.local import PATIENCE_S, eventually, publish, run_replicas
+from tests.support.processes import all_processes
 from tests.support.servers import engine
 from weightline.client import ClusterFile
 
@@ -66,7 +66,7 @@ def test_a_server_that_reloads_is_not_called_silent(client, notes, page):
 def test_failures_that_were_made_good_do_not_come_back(client, notes, page, change):
     deploy(client, change, 2)
     lost = {start.id for start in client.starts(deployment=change)}
-    for process in psutil.process_iter(["cmdline"]):
+    for process in all_processes("cmdline"):
         if (process.info["cmdline"] or [])[2:4] == [engine.__file__, str(notes)]:
             process.kill()
     eventually(lambda: all(start.state == "failed" for start in client.lookup(lost)))

@@ -11,6 +11,7 @@ import pytest
 from tests.support.clusters.local import eventually, sha256_of_files
 from tests.support.clusters.real import real_cluster
 from tests.support.clusters.releases import MACHINES, RELEASES, inodes, start, stored
+from weightline.origin.neighbours import LISTED
 
 
 @pytest.mark.parametrize("release", RELEASES)
@@ -23,6 +24,8 @@ def test_a_new_cluster_takes_over_what_a_release_stored(release: str) -> None:
         listed, files = json.loads((cluster.root / "listed.json").read_text()), inodes(cluster)
         cluster.start("origin", "origin")
         eventually(lambda: psutil.Process(cluster.processes["origin"].pid).net_connections("tcp"))
+        # Until the new cluster has written to these files, it takes them for an origin that was emptied.
+        eventually(lambda: any((cluster.root / "origin/data").rglob(f"*{LISTED}.*")))
         generation = json.loads(cluster.run("catalog", "backup", cluster.root / "empty", "--json"))[
             "generation"
         ]

@@ -13,6 +13,7 @@ import pytest
 
 from tests.support.agent.launcher import is_gone
 from tests.support.clusters.local import eventually, publish, run_replicas, weightline
+from tests.support.processes import all_processes
 from weightline.client import Client
 from weightline.lab.blueprint import Kind
 from weightline.lab.cluster import LocalCluster
@@ -148,7 +149,7 @@ def test_a_node_that_fails_to_start_is_reported_and_nothing_stays(tmp_path):
     result = weightline("up", "--dir", tmp_path / "cluster", "--machines", 1, "--runtimes", runtimes)
     assert result.returncode != 0
     assert "m0 exited" in result.stderr and "runtimes.toml" in result.stderr
-    commands = (" ".join(p.info["cmdline"] or ()) for p in psutil.process_iter(["cmdline"]))
+    commands = (" ".join(p.info["cmdline"] or ()) for p in all_processes("cmdline"))
     assert [command for command in commands if str(tmp_path) in command] == []
 
 

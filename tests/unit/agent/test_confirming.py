@@ -49,6 +49,11 @@ def is_answer(event) -> bool:
     return isinstance(event, LookedElsewhere)
 
 
+def is_about_the_origin(event) -> bool:
+    """On a busy host, a report that it awaits the controller may come first."""
+    return not (isinstance(event, Confirming) and event.awaits_controller)
+
+
 async def test_if_no_version_needs_its_files_the_origin_is_asked_nothing(agent):
     agent.controller = lambda number: Needed(number, ())
     assert await agent.first(is_answer) == LookedElsewhere("m:1") and not agent.origin.lost_among.called
@@ -160,7 +165,7 @@ async def test_a_long_first_look_at_an_origin_that_answers_is_progress(agent):
             await asyncio.sleep(0.001)
 
     agent.origin.lost_among = look_for_ever
-    event = await agent.first(bool)
+    event = await agent.first(is_about_the_origin)
     assert isinstance(event, Confirming) and event.read_bytes
 
 
@@ -170,7 +175,7 @@ async def test_what_the_origin_hashes_by_itself_is_progress(agent):
         await asyncio.Event().wait()
 
     agent.origin.lost_among = hash_a_little
-    assert await agent.first(bool) == Confirming("m:1", 7)
+    assert await agent.first(is_about_the_origin) == Confirming("m:1", 7)
 
 
 async def test_the_look_is_not_made_twice(agent):
@@ -190,7 +195,7 @@ async def test_what_earlier_tries_have_read_is_no_part_of_the_progress(agent):
         await asyncio.Event().wait()
 
     agent.origin.proof_bytes, agent.origin.lost_among = 1000, read_a_little
-    assert await agent.first(bool) == Confirming("m:1", 5)
+    assert await agent.first(is_about_the_origin) == Confirming("m:1", 5)
 
 
 @pytest.mark.parametrize("paused_s", [0, 40])
@@ -204,7 +209,7 @@ async def test_a_word_that_has_waited_for_a_paused_agent_does_not_count(agent, m
         return await read.wait() and ()
 
     agent.origin.lost_among = lost_among
-    await agent.first(bool)
+    await agent.first(is_about_the_origin)
     clock[0] += paused_s
     read.set()
     assert await agent.first(is_answer) == LookedElsewhere("m:1", called_off=bool(paused_s))
@@ -220,7 +225,7 @@ async def test_no_news_follows_the_answer_of_an_agent_that_was_paused(agent, mon
             await asyncio.sleep(0)
 
     monkeypatch.setattr(confirming.Confirmations, "_read", report_at_every_turn)
-    await agent.first(bool)
+    await agent.first(is_about_the_origin)
     monkeypatch.setattr(agent.confirmations, "_emit", heard.append)
     clock[0] += 40
     async with asyncio.timeout(20):
