@@ -12,6 +12,7 @@ from weightline.controller.leader.audit import Audit
 from weightline.controller.sessions.holders import PATIENCE_S, SLOWEST_BYTES_PER_S, Holders
 from weightline.origin.evidence import Evidence
 from weightline.origin.tasks import in_parallel
+from weightline.policy.scheduler.errands import may_have_fetched
 from weightline.policy.scheduler.machines import (
     at_stake_on,
     check_idle,
@@ -37,6 +38,7 @@ ABANDONED_S = 30.0
 VERSIONS_AT_ONCE = 16
 HANDOVER_POLL_S = 0.05
 SEE_OFF_EVERY_S = 1.0
+_MAY = "does not answer, and may have fetched"
 
 _Verdict = str | WeightlineError | None
 """The holder that has vouched for a version, or why it is at risk. None if the origin has it."""
@@ -237,7 +239,6 @@ class Departures:
     ) -> dict[str, _Verdict]:
         """Reads at the origin what no listed copy shows, and no machine that stays has."""
         state, unlisted = self._catalog.state, self._unlisted_on(leaving)
-        has = "does not answer, and may have fetched"
 
         async def check(name: str) -> _Verdict:
             version, machine = state.holdable(name), unlisted[name]
@@ -245,20 +246,20 @@ class Departures:
             if version is None or version.purged or version.barred or is_elsewhere:
                 return None
             if version.origin_broken:
-                return last_copy_refusal(machine, version, has)
+                return last_copy_refusal(machine, version, _MAY)
             departure.unsettled[name] = machine
             try:
                 damage = await self._damage_at_origin(version, version.manifest.files, departure.evidence)
             except WeightlineError as error:
                 message = (
-                    f"{machine} {has} the last copy of {name}, and the origin cannot confirm that it has it: "
-                    f"{error}; wait, or give the copy up with `weightline declare-dead {machine}`"
+                    f"{machine} {_MAY} the last copy of {name}, and the origin cannot confirm that it has "
+                    f"it: {error}; wait, or give the copy up with `weightline declare-dead {machine}`"
                 )
                 raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "last_copy") from None
             finally:
                 del departure.unsettled[name]
             await self._audit.look_into({each.sha256 for each in damage})
-            return last_copy_refusal(machine, version, has) if damage else None
+            return last_copy_refusal(machine, version, _MAY) if damage else None
 
         try:
             verdicts = await in_parallel(check, unlisted, VERSIONS_AT_ONCE)
@@ -296,7 +297,7 @@ class Departures:
             if holder := await self._holders.find(whole, leaving, patient=patient):
                 return holder
         if version.origin_broken:
-            return last_copy_refusal(machine, version)
+            return self._last_copy(machine, version)
         try:
             damage = await self._damage_at_origin(version, files, departure.evidence)
         except WeightlineError as error:
@@ -309,7 +310,7 @@ class Departures:
         if not damage:
             return None
         await self._audit.look_into({each.sha256 for each in damage})
-        return last_copy_refusal(machine, version)
+        return self._last_copy(machine, version)
 
     async def _damage_at_origin(
         self, version: Version, files: Sequence[FileEntry], evidence: Evidence
@@ -344,16 +345,28 @@ class Departures:
                     w for w in report.work if w.phase is Phase.VERIFYING or w.done_bytes == w.total_bytes
                 )
                 held |= dict.fromkeys((*(report.remains or ()), *(work.version for work in whole)), name)
+        for name in self._away_among(leaving):
+            held = dict.fromkeys(may_have_fetched(state, name) or (), name) | held
         return held
+
+    def _away_among(self, leaving: Collection[str]) -> list[str]:
+        staked = (name for name in sorted(leaving) if has_stake(self._catalog.state, name))
+        return [name for name in staked if not (self._holders.is_heard(name) and name in self._reports)]
+
+    def _last_copy(self, machine: str, version: Version) -> WeightlineError:
+        inventory = self._catalog.state.inventories.get(machine)
+        is_listed = inventory and version.name in (*inventory.held, *inventory.latent)
+        return last_copy_refusal(
+            machine, version, "has" if is_listed or not self._away_among([machine]) else _MAY
+        )
 
     def _unlisted_on(self, leaving: Collection[str]) -> dict[str, str]:
         """What else may go with them, each with a machine.
 
-        A machine that is not heard may have fetched any version since its last report.
+        A machine that is not heard may have fetched any version, unless its errands are on record.
         """
         state, unlisted = self._catalog.state, dict[str, str]()
-        staked = [name for name in sorted(leaving) if has_stake(state, name)]
-        if away := [name for name in staked if not (self._holders.is_heard(name) and name in self._reports)]:
+        if away := [name for name in self._away_among(leaving) if may_have_fetched(state, name) is None]:
             names = (each for v in state.versions.values() for each in part_names(v) or [v.name])
             unlisted |= dict.fromkeys(names, away[0])
         held = self._held_on(leaving)

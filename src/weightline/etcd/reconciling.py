@@ -16,7 +16,7 @@ from weightline.policy.state import CatalogState
 from weightline.records.attachments import Attachment, Binding
 from weightline.records.catalog import Change, Deletion
 from weightline.records.imports import ImportRound
-from weightline.records.machines import Duty, Enrolment, Inventory, Machine
+from weightline.records.machines import Duty, Enrolment, Errands, Inventory, Machine
 from weightline.records.reasons import Code, Reason
 from weightline.records.rulings import Ruling, with_revocations
 from weightline.records.sites import Invitation
@@ -106,6 +106,9 @@ def reconcile(
     # Other sites may have retired, without this one, the versions whose marks it has ended since.
     is_behind = facts.import_round > max((each.number for each in state.import_rounds.values()), default=0)
     awaits_facts = may_lack_facts or is_behind or state.deleted_deployments.awaits_facts
+    yield from (
+        Deletion(Errands, name) for name in state.errands if name in forgotten or lost_keys is not None
+    )
     detached = detached_among(state, facts.detached)
     yield from (Deletion(Attachment, name) for name in sorted(detached))
     yield from (each for each in doubted_among(state, facts.settings) if each.name not in detached)

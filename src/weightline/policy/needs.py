@@ -14,7 +14,7 @@ from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.imports import ImportMark, ImportRound
 from weightline.records.leases import Lease
-from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.machines import Enrolment, Errands, Inventory, Machine
 from weightline.records.mirrors import Mirror, ScrubPlace, Stored
 from weightline.records.names import version_of
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
@@ -75,7 +75,7 @@ _REASONS = {
 }
 
 _NamedAfterVersions = Version | LastUse
-_OfMachines = Machine | Inventory | Enrolment | Lease | Custody | Demand | PodAccess | PodGroup
+_OfMachines = Machine | Inventory | Errands | Enrolment | Lease | Custody | Demand | PodAccess | PodGroup
 _OfSites = Ruling | Taken | Retention | Consent | Site | Invitation | Standing | Split | Dealings
 _OfStores = Mirror | Stored | ScrubPlace | ImportRound | ImportMark
 _Needless = _OfMachines | _OfSites | _OfStores | DeletedDeployments | Team | NamedToken | LoggedChange

@@ -18,7 +18,7 @@ from weightline.records.guidance import Rebuild
 from weightline.records.imports import ImportMark, ImportRound
 from weightline.records.leases import Lease
 from weightline.records.loads import Wanted
-from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.machines import Enrolment, Errands, Inventory, Machine
 from weightline.records.mirrors import Mirror, ScrubPlace, Stored
 from weightline.records.names import delta_name, is_delta, target_of, version_of
 from weightline.records.parts import copy_names, part_manifests, part_names, part_record
@@ -85,6 +85,7 @@ class CatalogState:
         self.inventories: dict[str, Inventory] = {}
         self.unsynced_on: dict[str, None] = {}
         """The machines whose inventories have unsynced copies."""
+        self.errands: dict[str, Errands] = {}
         self.enrolments: dict[str, Enrolment] = {}
         self.starts: dict[str, Start] = {}
         self.deployments: dict[str, Deployment] = {}
@@ -122,6 +123,7 @@ class CatalogState:
             Version: self.versions,
             Machine: self.machines,
             Inventory: self.inventories,
+            Errands: self.errands,
             Enrolment: self.enrolments,
             Start: self.starts,
             Deployment: self.deployments,

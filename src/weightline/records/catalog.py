@@ -10,7 +10,7 @@ from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.imports import ImportMark, ImportRound
 from weightline.records.leases import Lease
 from weightline.records.levels import LEVEL
-from weightline.records.machines import Enrolment, Inventory, Machine
+from weightline.records.machines import Enrolment, Errands, Inventory, Machine
 from weightline.records.mirrors import Mirror, ScrubPlace, Stored
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.reasons import Code, Reason
@@ -60,6 +60,7 @@ LiveRecord = (
     Version
     | Machine
     | Inventory
+    | Errands
     | Enrolment
     | Start
     | Deployment

@@ -25,6 +25,8 @@ IMPORTS_LEVEL = 5
 """That of 0.9.0, from which a site marks the versions that it imports."""
 GPU_CORDONS_LEVEL = 5
 """That of 0.9.0, which brought `cordon --gpu`."""
+ERRANDS_LEVEL = 5
+"""That of 0.9.0, from which the catalog records what each machine was told to fetch."""
 LEAST_LEVEL = 4
 """That of 0.8.0, the oldest release that may run beside this one. A lower format is raised to it."""
 

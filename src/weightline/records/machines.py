@@ -7,7 +7,7 @@ from sys import intern
 
 from msgspec.structs import force_setattr
 
-from weightline.records.base import Data
+from weightline.records.base import Data, Stamp
 from weightline.records.deadlines import Deadline
 from weightline.records.loads import Ability
 
@@ -213,6 +213,11 @@ class Inventory(Data, tag="inventory"):
     """Those of `remains` that have every file, but whose repair, as of a stray file, waits for a server."""
     failure: str = ""
     """The error with which its store answers everything. The machine is set aside until that ends."""
+    coming: tuple[str, ...] | None = None
+    """What it was fetching or told to fetch when it sent this. None before `ERRANDS_LEVEL`."""
+    ordered_until: Stamp = ()
+    advised_until: Stamp = ()
+    """The newest orders and guidance that it had then."""
 
     @property
     def held(self) -> tuple[str, ...]:
@@ -231,6 +236,26 @@ class Inventory(Data, tag="inventory"):
     def outlasts_reboot(self, version: str) -> bool:
         """For one of `versions` or `unsynced`."""
         return version in self.restorable if version in self.in_memory else version not in self.unsynced
+
+
+class Errands(Data, tag="errands"):
+    """The copies that a machine was told to fetch, until an inventory shows what became of that."""
+
+    name: str
+    ordered: dict[str, Stamp] = {}
+    """Each with the generation and revision from which orders no longer name it."""
+    advised: dict[str, Stamp] = {}
+    """Each with the generation, epoch and sequence from which guidance has named it."""
+
+    def open_after(self, inventory: Inventory | None) -> "Errands":
+        if inventory is None:
+            return self
+        coming = set(inventory.coming or ())
+        return Errands(
+            self.name,
+            {copy: at for copy, at in self.ordered.items() if at > inventory.ordered_until or copy in coming},
+            {copy: at for copy, at in self.advised.items() if at > inventory.advised_until or copy in coming},
+        )
 
 
 def copy_folder(version: str) -> str:

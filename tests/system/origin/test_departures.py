@@ -18,7 +18,7 @@ from weightline.protocol.messages import GivingUp, Needed, Vouched
 from weightline.records.catalog import Deletion
 from weightline.records.commands import ForgetMachines, SetDuty
 from weightline.records.custody import Custodian, Custody
-from weightline.records.machines import Duty, Enrolment, Inventory
+from weightline.records.machines import Duty, Enrolment, Errands, Inventory
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.versions import Archived, Damage, PurgedManifest, Version
@@ -459,6 +459,26 @@ async def test_a_guest_has_a_trusted_site_read_what_a_silent_machine_may_have_fe
     fleet.add("m0", condition="silent")
     fleet.leader.ask_trusted_site = AsyncMock(side_effect=[answer, []])
     assert "may have fetched the last copy of m:1" in (await fleet.refusal("m0")).message
+    assert await fleet.departures.confirm(["m0"]) == ()
+
+
+@pytest.mark.parametrize("purged", [False, True])
+@pytest.mark.parametrize("told", ["coming", "ordered", "advised"])
+async def test_a_silent_machine_answers_only_for_what_it_was_told_to_fetch(origin, fleet, told, purged):
+    """A purged version counts for the files that it shares."""
+    old = await fleet.publish("old:1", w=WEIGHTS)
+    fleet.cache.write(replace(old, retired=True, purged=True))
+    copy = "old:1" if purged else "m:1"
+    fleet.add("m0", condition="silent")
+    listed = Inventory("m0", 1, 1, (), "", coming=(), ordered_until=(1, 5), advised_until=(1, 5))
+    fleet.cache.write(listed)
+    rot(origin.holding(WEIGHTS))
+    assert await fleet.departures.confirm(["m0"]) == () and not fleet.damaged("m:1")
+    fleet.cache.write(
+        replace(listed, coming=(copy,)) if told == "coming" else Errands("m0", **{told: {copy: (1, 6)}})
+    )
+    assert f"may have fetched the last copy of {copy}" in (await fleet.refusal("m0")).message
+    fleet.cache.write(replace(listed, ordered_until=(1, 6), advised_until=(1, 6)))
     assert await fleet.departures.confirm(["m0"]) == ()
 
 

@@ -73,9 +73,13 @@ def test_a_guests_silent_machine_is_not_forgotten_while_the_origin_has_unseen_ro
     publish(lab, "m:1", MODEL_BYTES, allow_guest="g", warm=0)
     with lab.client("g") as guest:
         (machine,) = machines_of(lab, "g")
+        # With the only gateway paused, it is told to fetch and can never list a copy.
+        lab.fault("pause", *machines_of(lab, "a"))
+        (start,) = guest.start("m:1")
+        assert start.machine == machine
         lab.fault("pause", machine)
         eventually(lambda: guest.get_machine(machine).state == "silent")
-        guest.warm("m:1", 1)
+        guest.stop([start.id])
         flip_byte(max(OriginDisk(lab.layout.disk("origin")).weights(), key=os.path.getsize))
         eventually(lambda: "may have fetched" in refusal_of(guest.manage, "forget", machine).message)
 

@@ -141,6 +141,7 @@ class Term:
         self._shed: OrderedDict[int, None] = OrderedDict()
         """The ids of the latest calls that were refused for want of time. A copy may be on its way."""
         self._next_step_in_s = BEAT_S
+        self._held_guidance: dict[str, Guidance] = {}
 
     def wake(self) -> None:
         self._woken.set()
@@ -196,6 +197,8 @@ class Term:
                 with COMMITTING.time():
                     revision = await self._commit(changes, taken[: len(outcomes)])
                 self.long_steps.committed()
+                if self._held_guidance:
+                    self._send_guidance(self._held_guidance)
                 for waiting, outcome in zip(taken, outcomes, strict=False):
                     self._unanswered.pop(waiting.submit.key, None)
                     for reply in waiting.replies.values():
@@ -250,7 +253,8 @@ class Term:
         self._most_taken = min(2 * room + 32, MAX_BATCH_COMMANDS)
         step = self._scheduler.step(self._clock.now(), behind)
         self._next_step_in_s = step.next_in_s
-        self._send_guidance(step.guidance)
+        self._held_guidance = step.guidance if step.sends_on_errands else {}
+        self._send_guidance({} if step.sends_on_errands else step.guidance)
         self.after_step()
         if step.unfinished:
             self.wake()

@@ -55,7 +55,7 @@ from weightline.records.commands import AdoptServers, ClaimPod, Command, DrainBy
 from weightline.records.custody import Custody, CustodyOrders
 from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
-from weightline.records.levels import LEAST_LEVEL, too_old
+from weightline.records.levels import ERRANDS_LEVEL, LEAST_LEVEL, too_old
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.mirrors import Mirror
 from weightline.records.orders import Orders
@@ -363,7 +363,8 @@ class AgentSessions:
                 self._relay.pass_news(message)
                 self._adopt_orphans(session, message)
             case Inventory(name=session.name, incarnation=session.incarnation) if active:
-                self._relay.pass_news(message)
+                is_on_record = self._catalog.format >= ERRANDS_LEVEL
+                self._relay.pass_news(message if is_on_record else replace(message, coming=None))
             case Claim() if active and message.owner.uid not in session.claiming:
                 session.claiming.add(message.owner.uid)
                 self._spawn(self._claim(session, message))

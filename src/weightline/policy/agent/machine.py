@@ -180,7 +180,19 @@ class AgentState:
         if lists != self._sent_versions:
             self._sent_versions = lists
             self._sequence += 1
-            news.append(Inventory(name, self.incarnation, self._sequence, versions, folder, *lists[1:]))
+            told, advice = (
+                {*self.holdings.versions(frozenset(Phase)), *self.store.usage.copies},
+                self._guidance,
+            )
+            coming = tuple(sorted(told.difference(versions).union(advice.wants.fetch)))
+            news.append(
+                Inventory(
+                    *(name, self.incarnation, self._sequence, versions, folder, *lists[1:]),
+                    coming=coming,
+                    ordered_until=self._position,
+                    advised_until=(self.generation, advice.epoch, advice.sequence),
+                )
+            )
         work = (*self.store.work(), *self.verifier.work())
         report = Report(
             name,

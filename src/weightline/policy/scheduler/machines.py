@@ -9,7 +9,15 @@ from weightline.policy.scheduler.faulty import without_gpus
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
 from weightline.records.commands import DeclareDead, DrainBy, EnrolMachine, ForgetMachines, SetDuty
-from weightline.records.machines import REVOCATION_KEPT_S, Duty, Enrolment, Inventory, Machine, Reprieve
+from weightline.records.machines import (
+    REVOCATION_KEPT_S,
+    Duty,
+    Enrolment,
+    Errands,
+    Inventory,
+    Machine,
+    Reprieve,
+)
 from weightline.records.names import version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
@@ -216,5 +224,7 @@ def remove(cache: SchedulerCache, name: str) -> None:
     machine, enrolment = cache.state.machines.get(name), cache.state.enrolments.get(name)
     if machine and enrolment and (machine.lost or machine.duty is not Duty.ACTIVE):
         cache.write(replace(enrolment, lost=machine.lost, reprieves=machine.reprieves, duty=machine.duty))
+    if name in cache.state.errands:
+        cache.write(Deletion(Errands, name))
     cache.write(Deletion(Inventory, name))
     cache.write(Deletion(Machine, name))

@@ -32,6 +32,7 @@ from weightline.policy.scheduler.defects import PART
 from weightline.policy.scheduler.deployments import Context, Deployments, recalling
 from weightline.policy.scheduler.deployments.spares import Spares
 from weightline.policy.scheduler.drains import Drains
+from weightline.policy.scheduler.errands import ErrandBook
 from weightline.policy.scheduler.faulty import FaultyMachines
 from weightline.policy.scheduler.further_versions import refuse_unused
 from weightline.policy.scheduler.groups import Groups
@@ -72,11 +73,13 @@ class Step:
     changes: list[Change]
     """To commit whole, under the fence, before any outcome since the last step is passed on."""
     guidance: dict[str, Guidance]
-    """May be sent at once."""
+    """May be sent at once, unless it `sends_on_errands`."""
     unfinished: bool
     """The next step has work even without news."""
     next_in_s: float = inf
     """How soon a timer ends that should not wait for the next beat."""
+    sends_on_errands: bool = False
+    """The guidance asks for fetches that are on record only once the changes are committed."""
 
 
 class Guiding(Protocol):
@@ -118,6 +121,7 @@ class Scheduler:
         cache.end_listeners.append(partial(retention.note_end, cache))
         self.liveness = Liveness(cache, self.planner, settings.dead_after_s)
         self._registrations = Registrations(cache)
+        self._errands = ErrandBook(cache)
         self._faulty = FaultyMachines(cache)
         self._starts = Starts(cache, self.planner, self._faulty)
         self._custodies = Custodies(cache, self.planner, self.liveness)
@@ -193,6 +197,7 @@ class Scheduler:
         self._due = dict.fromkeys(self.state.machines)
         self._save_demand_s = cache.working_s + SAVE_DEMAND_S
         self.planner.lead(now)
+        self._errands.begin_term(leads=True)
         self._custodies.lead()
         self._waiting.lead()
         self._returns.lead()
@@ -205,6 +210,7 @@ class Scheduler:
         self._cache.now = now
         self._guide = None
         self.planner.follow()
+        self._errands.begin_term(leads=False)
         self._custodies.follow()
         self._preemptions.follow()
         self._attachments.follow()
@@ -301,7 +307,8 @@ class Scheduler:
             or (self._attachments.unfinished and not is_aside("attachments"))
             or self._deployments.unfinished
         )
-        return Step(cache.take_batch(), guidance, unfinished, self._reloads.next_drain_ends_in_s)
+        must_wait = self._errands.note(guidance)
+        return Step(cache.take_batch(), guidance, unfinished, self._reloads.next_drain_ends_in_s, must_wait)
 
     def notices(self, now: float) -> list[str]:
         """What an operator should know. A follower gives the same as the leader."""
@@ -554,4 +561,7 @@ def _supersedes(inventory: Inventory, saved: Inventory | None) -> bool:
     """
     if saved is None or inventory.incarnation != saved.incarnation:
         return saved is None or inventory.incarnation > saved.incarnation
+    if inventory.coming is not None and saved.coming is not None:
+        until = {"ordered_until": saved.ordered_until, "advised_until": saved.advised_until}
+        inventory = replace(inventory, coming=saved.coming, **until)
     return inventory.sequence > saved.sequence and replace(inventory, sequence=saved.sequence) != saved
