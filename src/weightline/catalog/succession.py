@@ -136,7 +136,7 @@ def _family(backup: Contents, lists: Mapping[str, Lasting]) -> set[str]:
 
 def _followed_by(lost: Lasting, heir: Lasting) -> Lasting:
     """An heir knows a machine by one of its lost keys, and gives up all of them with that one."""
-    given_up = {name for name, _ in lost.keys & heir.revoked}
+    given_up = {name for name, key in lost.keys if (name, key) in heir.revoked or key in heir.lapsed}
     revoked = heir.revoked | {(name, key) for name, key in lost.keys if name in given_up}
     return lost.merged(replace(heir, cluster="", revoked=revoked))
 

@@ -113,7 +113,10 @@ class Core:
             config.name, origin.bucket, lambda: not self.names.is_guest
         )
         self.origin_tokens = OriginTokens(
-            config.agent_origin, origin.bucket, lambda: [each.bucket for each in origin.mirrors]
+            config.agent_origin,
+            origin.bucket,
+            lambda: [each.bucket for each in origin.mirrors],
+            lambda: self.recovery.facts.lapsed,
         )
         self.telemetry = telemetry = Telemetry(self._presence_changed)
         links = config.name, world.credentials, world.network, clock, self.replica, catalog
@@ -180,6 +183,7 @@ class Core:
             self._relay,
             self.submit,
             on_answer=lambda machine, answer: self._questions.pass_back(machine, answer),
+            refuse_lapsed=self.recovery.refuse_lapsed,
             on_still_revoked=self.recovery.hear_revocations,
             serve=self._serve_agent,
             mirrors=lambda: (self.mirrors.for_agents, self.mirrors.first),

@@ -1,12 +1,14 @@
 """The copies of a cluster's lasting facts at the origin. A guest has a trusted site keep its own there."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
 from copy import copy as shallow_copy
 from functools import reduce
+from typing import NamedTuple
 
 from weightline.common import checked_json
 from weightline.etcd import lasting
-from weightline.etcd.lasting import Lasting
+from weightline.etcd.lasting import Lasting, Written
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.listing import read_listed, whole_sizes
@@ -27,14 +29,24 @@ KEEP = Call("keep_facts", Lasting, bool, from_guests=True)
 RECALL = Call("recall_facts", str, Lasting, from_guests=True)
 
 
+class _Folder(NamedTuple):
+    """What a controller has left in its folder."""
+
+    facts: Lasting
+    """All that it was asked to keep. An earlier process may have left more."""
+    whole: Written
+    sizes: dict[str, int]
+    supplements: list[str]
+
+
 class LastingLists:
     """Guests' lists lie apart from those of other clusters, so nobody else ever believes them."""
 
     def __init__(self, bucket: Bucket, sites: Sites) -> None:
         self._bucket = bucket
         self._sites = sites
-        self._written: tuple[str, set[str]] | None = None
-        self._copied: dict[Bucket, tuple[Lasting, set[str]]] = {}
+        self._written = ""
+        self._folders: dict[tuple[Bucket, str], _Folder] = {}
         sites.serve(KEEP, self._keep_for)
         sites.serve(RECALL, self._recall_for)
 
@@ -50,13 +62,12 @@ class LastingLists:
 
     async def write(self, controller: str, facts: Lasting) -> None:
         folder = f"{layout.CATALOGS}/{facts.cluster}/{controller}"
-        self._written = folder, await self._write(folder, facts)
+        await self._update(self._bucket, folder, facts)
+        self._written = folder
 
     async def copy_to(self, mirror: Bucket, controller: str, facts: Lasting) -> None:
         """For a promotion. It costs one listing while nothing has changed."""
-        folder, copied = f"{layout.CATALOGS}/{facts.cluster}/{_COPIED}{controller}", self._copied.get(mirror)
-        if not (copied and copied[0] is facts and copied[1] == (await mirror.sizes(folder)).keys()):
-            self._copied[mirror] = facts, await self.at(mirror)._write(folder, facts)
+        await self._update(mirror, f"{layout.CATALOGS}/{facts.cluster}/{_COPIED}{controller}", facts)
 
     async def copied_at(self, clusters: Collection[str]) -> float:
         """When this store last got one of their lists as a mirror, or 0."""
@@ -71,9 +82,8 @@ class LastingLists:
 
     async def is_as_written(self) -> bool:
         """It is not if the origin has been restored from a backup, or has lost its disk."""
-        return (
-            self._written is None or (await self._bucket.sizes(self._written[0])).keys() == self._written[1]
-        )
+        left = self._folders.get((self._bucket, self._written))
+        return left is None or await self._bucket.sizes(self._written) == left.sizes
 
     async def read_as_guest(self, cluster: str) -> Lasting:
         return await ask_any(self._sites, RECALL, cluster) or Lasting()
@@ -82,7 +92,8 @@ class LastingLists:
         await ask_any(self._sites, KEEP, facts)
 
     async def _keep_for(self, guest: Site, facts: Lasting) -> bool:
-        await self._write(_folder_of(guest), facts, MAX_BODY_BYTES)
+        folder = _folder_of(guest)
+        await self._rewrite(folder, await _sizes(self._bucket, folder), facts, MAX_BODY_BYTES)
         return True
 
     async def _recall_for(self, guest: Site, cluster: str) -> Lasting:
@@ -104,24 +115,32 @@ class LastingLists:
                 return lists
         raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"the lists in {folder} keep changing; try again")
 
-    async def _write(self, folder: str, facts: Lasting, most_bytes: int | None = None) -> set[str]:
-        """Returns the keys, which are new since the origin replaces no object. The old list may be longer."""
-        bucket = self._bucket
-        try:
-            old = await bucket.sizes(folder)
-            found = await in_parallel(self._download, list(old.items()))
-            merged = reduce(Lasting.merged, [*filter(None, found), facts], Lasting())
-            if found.count(merged) >= _COPIES:
-                return set(old)
-            content = checked_json.encode(merged)
-            if most_bytes and len(content) > most_bytes:
-                raise WeightlineError(Code.TOO_LARGE, f"a guest's list holds at most {most_bytes:,} bytes")
-            keys = [f"{folder}/{layout.new_id()}.json" for _ in range(_COPIES)]
-            await in_parallel(lambda key: bucket.put(key, content), keys)
-            await in_parallel(bucket.delete, old)
-            return set(keys)
-        except Gone:
-            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{bucket.access.url} answers 404") from None
+    async def _update(self, store: Bucket, folder: str, facts: Lasting) -> None:
+        """While the folder is as it was left, a long list only gets a new supplement."""
+        sizes, left = await _sizes(store, folder), self._folders.get((store, folder))
+        if left and left.sizes == sizes:
+            if left.facts is facts:
+                return
+            if text := left.whole.supplement(facts):
+                new = await _replace(store, folder, text, left.supplements)
+                kept = {key: size for key, size in sizes.items() if key not in left.supplements}
+                self._folders[store, folder] = _Folder(facts, left.whole, kept | new, [*new])
+                return
+        sizes = await self.at(store)._rewrite(folder, sizes, facts)
+        self._folders[store, folder] = _Folder(facts, Written(facts, max(sizes.values())), sizes, [])
+
+    async def _rewrite(
+        self, folder: str, old: dict[str, int], facts: Lasting, most_bytes: int | None = None
+    ) -> dict[str, int]:
+        """Returns the sizes by key. The old list may be longer."""
+        found = await in_parallel(self._download, list(old.items()))
+        merged = reduce(Lasting.merged, [*filter(None, found), facts], Lasting())
+        if found.count(merged) >= _COPIES:
+            return old
+        content = checked_json.encode(merged)
+        if most_bytes and len(content) > most_bytes:
+            raise WeightlineError(Code.TOO_LARGE, f"a guest's list holds at most {most_bytes:,} bytes")
+        return await _replace(self._bucket, folder, content, old)
 
     async def _download(self, listed: tuple[str, int]) -> Lasting | None:
         """None if it has been deleted. One that is damaged counts as empty."""
@@ -131,6 +150,28 @@ class LastingLists:
             return lasting.decode(content)
         except ValueError:
             return Lasting()
+
+
+async def _sizes(store: Bucket, folder: str) -> dict[str, int]:
+    with _answering(store):
+        return await store.sizes(folder)
+
+
+async def _replace(store: Bucket, folder: str, content: bytes, old: Collection[str]) -> dict[str, int]:
+    """The keys are new, since the origin replaces no object."""
+    keys = [f"{folder}/{layout.new_id()}.json" for _ in range(_COPIES)]
+    with _answering(store):
+        await in_parallel(lambda key: store.put(key, content), keys)
+        await in_parallel(store.delete, old)
+    return dict.fromkeys(keys, len(content))
+
+
+@contextmanager
+def _answering(store: Bucket) -> Iterator[None]:
+    try:
+        yield
+    except Gone:
+        raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{store.access.url} answers 404") from None
 
 
 def _folder_of(guest: Site) -> str:

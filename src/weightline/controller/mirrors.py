@@ -56,6 +56,7 @@ ANSWER_S = 10.0
 CHECK_S = 7.0
 """Less than a caller waits."""
 
+REVOKED_LISTED_A_S = 10
 log = logging.getLogger(__name__)
 
 
@@ -65,6 +66,7 @@ class Mirrors:
         self._catalog, self._sites, self._stores = core.catalog, core.sites, core.origin
         self._problems: dict[str, str] = {}
         """By a mirror's id: why it did not answer this controller."""
+        self._revoked_due: dict[str, float] = {}
         self._registered: dict[str, object] = {}
         """By a mirror's id: when it last got the register of names."""
         self._troubled: dict[str, Stored] = {}
@@ -300,14 +302,17 @@ class Mirrors:
         await self._core.recovery.copy_facts_to(mirror.bucket)
         if mirror.bucket.access.token_file:
             origin, bucket = self._stores.bucket, mirror.bucket
-            there = {
-                key for folder in (layout.TEAMS, REVOKED, SUSPENDED) for key in await bucket.sizes(folder)
-            }
+            # Each cluster tells the mirrors of its own revocations at once, so a long list can wait.
+            is_due = self._core.monotonic() >= self._revoked_due.get(mirror.id, 0.0)
+            folders = [SUSPENDED, *[REVOKED] * is_due]
+            there = {key for folder in (layout.TEAMS, *folders) for key in await bucket.sizes(folder)}
             teams = set(map(layout.team_key, self._catalog.state.teams))
             await in_parallel(lambda key: bucket.put(key, b""), teams - there)
-            barred = {*await whole_sizes(origin, REVOKED), *await whole_sizes(origin, SUSPENDED)}
+            barred = {key for folder in folders for key in await whole_sizes(origin, folder)}
             await in_parallel(lambda key: bucket.put(key, b""), barred - there)
             await in_parallel(bucket.delete, (key for key in there - barred if key.startswith(SUSPENDED)))
+            if is_due:
+                self._revoked_due[mirror.id] = self._core.monotonic() + len(barred) / REVOKED_LISTED_A_S
         occasion = len(self._catalog.state.sites), self._core.monotonic() // TEND_EVERY_S
         is_due = self._registered.get(mirror.id) != occasion and not self._core.origin_probe.has_failed
         is_in_charge = shares_names(self._sites) and not self.site_in_charge(())

@@ -3,17 +3,22 @@
 import asyncio
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from itertools import islice
+from time import monotonic
+from typing import NamedTuple
 
 from weightline.common.config import OriginAccess
 from weightline.common.waiting import within
 from weightline.net.pki.tokens import tokens_in
-from weightline.origin.bucket import Bucket
+from weightline.origin.bucket import FEW_KEYS, Bucket
+from weightline.origin.listing import exists
 from weightline.origin.machine_tokens import REVOKED, machine_token, revocation_key
 from weightline.origin.passes import holder_of, pass_for
 from weightline.origin.tasks import in_parallel
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.quorum import seats_apart
 from weightline.policy.state import Transition
+from weightline.records.joining import DAY_S
 from weightline.records.machines import Enrolment
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
@@ -21,22 +26,37 @@ from weightline.records.teams import NamedToken
 
 RETRY_S = 1.0
 COMPARE_EVERY_S = 60.0
-"""The origin's folder may have been put back from a backup that lacks a revocation."""
+"""The origin's folder may have been put back from a backup that lacks a revocation. Then it lacks the
+latest, so a look for that is enough, and the whole lists are compared only daily."""
+
+
+class _Told(NamedTuple):
+    revoked: set[str]
+    latest: set[str]
+    compared_at: float
 
 
 class OriginTokens:
     """Every controller has one. It does nothing for object storage, which has credentials of its own."""
 
     def __init__(
-        self, agents_access: OriginAccess | None, bucket: Bucket, mirrors: Callable[[], list[Bucket]] = list
+        self,
+        agents_access: OriginAccess | None,
+        bucket: Bucket,
+        mirrors: Callable[[], list[Bucket]] = list,
+        lapsed: Callable[[], frozenset[str]] = frozenset,
     ) -> None:
         self.mirrors = mirrors
         self._access = agents_access
         self._bucket = bucket
+        self.lapsed = lapsed
+        """A token never expires, so the origin must still refuse those that the catalog has dropped."""
         self._revoked: set[str] = set()
-        self._told: set[str] = set()
+        self._latest = 0.0, ""
+        self._told: dict[str, _Told] = {}
+        """By each store's address."""
         self._changed = asyncio.Event()
-        self._problem = ""
+        self._problem, self._is_behind = "", False
 
     def token_for(self, credential: str) -> str | None:
         if self._access is None or self._access.token_file is None:
@@ -51,10 +71,15 @@ class OriginTokens:
         for _, record in transitions:
             if isinstance(record, Enrolment) and not self._revoked.issuperset(record.revoked):
                 self._revoked.update(record.revoked)
+                self._latest = max(
+                    self._latest, *((record.revoked_at.get(each, 0.0), each) for each in record.revoked)
+                )
                 self._changed.set()
+                self._is_behind = True
             elif isinstance(record, NamedToken) and record.revoked and record.role in ("publish", "admin"):
                 self._revoked.update(_holders_to_revoke(record, sites))
                 self._changed.set()
+                self._is_behind = True
 
     def notices(self) -> list[str]:
         notices = []
@@ -64,7 +89,7 @@ class OriginTokens:
                     _standing_token(access.token_file)
             except WeightlineError as error:
                 notices.append(str(error))
-        if self._problem and self._revoked - self._told:
+        if self._problem and self._is_behind:
             notices.append(
                 f"forgotten machines may still read the origin until it is told, as may revoked publishers: "
                 f"{self._problem}"
@@ -83,20 +108,28 @@ class OriginTokens:
                 self._problem = str(error) or repr(error)
 
     async def _tell_origin(self) -> None:
-        if revoked := set(self._revoked):
+        self._revoked = self._revoked - self.lapsed()
+        if (revoked := set(self._revoked)) or self.lapsed():
             own = self._bucket, *(each for each in self.mirrors() if each.access.token_file)
             # One store that is away must not keep the others from hearing of it.
             for failure in await asyncio.gather(
-                *(_tell(each, revoked) for each in own), return_exceptions=True
+                *(self._tell(each, revoked) for each in own), return_exceptions=True
             ):
                 if failure:
                     raise failure
-            self._told = revoked
+            self._is_behind = self._changed.is_set()
 
-
-async def _tell(bucket: Bucket, revoked: set[str]) -> None:
-    missing = set(map(revocation_key, revoked)) - (await bucket.sizes(REVOKED)).keys()
-    await in_parallel(lambda key: bucket.put(key, b""), missing)
+    async def _tell(self, bucket: Bucket, revoked: set[str]) -> None:
+        told, latest = self._told.get(bucket.access.url), revoked & {self._latest[1]}
+        is_recent = told and monotonic() < told.compared_at + DAY_S and len(revoked) > FEW_KEYS
+        if told and is_recent and all([await exists(bucket, revocation_key(each)) for each in told.latest]):
+            missing, compared_at = set(map(revocation_key, revoked - told.revoked)), told.compared_at
+            latest = {*islice(revoked - told.revoked, 1)} or told.latest
+        else:
+            missing = set(map(revocation_key, revoked | self.lapsed())) - (await bucket.sizes(REVOKED)).keys()
+            compared_at = monotonic()
+        await in_parallel(lambda key: bucket.put(key, b""), missing)
+        self._told[bucket.access.url] = _Told(revoked, latest, compared_at)
 
 
 def _holders_to_revoke(token: NamedToken, sites: Mapping[str, Site]) -> list[str]:

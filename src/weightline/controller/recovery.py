@@ -22,7 +22,7 @@ from weightline.controller.sessions.revocations import proved_by
 from weightline.controller.submitter import Submitter
 from weightline.etcd import lasting
 from weightline.etcd.gossip import Membership
-from weightline.etcd.lasting import Cordon, Detached, Finding, Kept, Lasting, Serial, Setting
+from weightline.etcd.lasting import Cordon, Detached, Finding, Kept, Lasting, Serial, Setting, Written
 from weightline.etcd.restored_deployments import late_recalls
 from weightline.origin import neighbours
 from weightline.origin.bucket import Bucket, Gone
@@ -32,7 +32,7 @@ from weightline.origin.store import Origin, Saved
 from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.policy.retention import latest_save
-from weightline.policy.scheduler.machines import is_only_enrolled
+from weightline.policy.scheduler.machines import is_only_enrolled, was_forgotten
 from weightline.policy.sites import membership
 from weightline.policy.sites.places import is_guest
 from weightline.policy.state import CatalogState, Transition
@@ -40,8 +40,9 @@ from weightline.records import commands
 from weightline.records.attachments import Attachment
 from weightline.records.catalog import AWAITING_FACTS
 from weightline.records.deployments import DeletedDeployments, Deployment
-from weightline.records.levels import MIRRORS_LEVEL, SOLE_GUESTS_LEVEL
-from weightline.records.machines import Duty, Enrolment, Machine
+from weightline.records.joining import DAY_S
+from weightline.records.levels import AGEING_LEVEL, MIRRORS_LEVEL, SOLE_GUESTS_LEVEL
+from weightline.records.machines import REVOCATION_KEPT_S, Duty, Enrolment, Machine
 from weightline.records.mirrors import Mirror, news_among
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import MOST_RULINGS
@@ -89,12 +90,15 @@ class Recovery:
         self._lists = LastingLists(origin.bucket, sites)
         self._reminders = Reminders(sites, origin.bucket)
         self._lasting = Lasting()
+        self._on_disk: Written | None = None
         self._unsaved: list[Lasting] = []
         self._saving = Chore(_SAVE_EVERY_S)
         self._uploading = Chore(_SAVE_EVERY_S, _ORIGIN_RETRY_S)
         self._mirroring = Chore(_SAVE_EVERY_S)
         self._serials: tuple[int, dict[str, str]] | None = None
         self._problem = self._upload_problem = ""
+        self._relapses = 0
+        """How often the catalog has taken in a record that is older than the facts."""
         self._read_proofs: set[bytes] = set()
         self._recalled = asyncio.Event()
         self.hear_missed_rulings: Callable[[], Awaitable[None]]
@@ -140,7 +144,13 @@ class Recovery:
         if self.is_drill:
             raise WeightlineError(Code.CONFLICT, f"this cluster is a drill, so it cannot {action}", "drill")
 
+    def refuse_lapsed(self, name: str, credential: str) -> None:
+        """The catalog no longer knows that it was revoked."""
+        if credential in self._lasting.lapsed:
+            raise was_forgotten(name)
+
     def check_enrolment(self, name: str, credential: str) -> None:
+        self.refuse_lapsed(name, credential)
         if (known := self._catalog.state.enrolments.get(name)) and known.credential != credential:
             self.refuse_in_drill(f"enrol {name}; give a trial machine a name that is new")
 
@@ -153,6 +163,9 @@ class Recovery:
             detached = dict(_detaches_in(catalog.state, transitions, seen))
             cordons = dict(_cordons_in(transitions, self._lasting.cordons, seen))
             facts = replace(facts, detached=detached, cordons=cordons)
+            if catalog.format >= AGEING_LEVEL:
+                facts = replace(facts, lapsed=frozenset(_lapses_in(transitions, self._sites.home.now)))
+        self._relapses += any(_contradicts(new, self._lasting) for _, new in transitions)
         if (header := (catalog.generation, catalog.serials)) != self._serials:
             self._serials, serials = header, {name: Serial(seen, each) for name, each in header[1].items()}
             facts = facts.merged(Lasting(serials=serials, predecessors=catalog.predecessors))
@@ -474,7 +487,13 @@ class Recovery:
                 saved = self._catalog.state.versions
                 retired = each.retired if was_misled else each.retired.difference(saved)
                 purged = each.purged.difference(saved)
-                theirs = replace(each.without_keys(), revoked=frozenset(), retired=retired, purged=purged)
+                theirs = replace(
+                    each.without_keys(),
+                    revoked=frozenset(),
+                    lapsed=frozenset(),
+                    retired=retired,
+                    purged=purged,
+                )
                 places = {name: at for name, at in each.places.items() if name not in saved}
                 facts = facts.merged(replace(theirs, settings={}, detached={}, cordons={}, places=places))
         return facts
@@ -510,15 +529,21 @@ class Recovery:
 
         If it was away while a loss was accepted, it may know what the new generation's founder never saw.
         """
-        catalog, done = self._catalog, None
+        catalog, done, repeated = self._catalog, tuple[object, ...](), Lasting()
         while True:
             await asyncio.sleep(RETRY_S)
-            if catalog.loaded and (now := (catalog.generation, self._lasting)) != done:
+            due = facts = self._lasting
+            occasion = catalog.generation, catalog.recovering, self._relapses, facts.cluster, facts.sites
+            if catalog.loaded and (occasion, facts) != (done, repeated):
                 with suppress(WeightlineError):
                     await catalog.barrier()
-                    lost = self._lost(self._lasting)
-                    if self._lasting.cluster != catalog.cluster or await self._repeat(lost):
-                        done = now
+                    if occasion == done:
+                        # Of the lists that grow with age, the catalog already shows all but the news.
+                        news = facts.beyond(repeated)
+                        retired = news.retired | news.purged
+                        due = replace(facts, retired=retired, revoked=news.revoked, rulings=news.rulings)
+                    if facts.cluster != catalog.cluster or await self._repeat(self._lost(due)):
+                        done, repeated = occasion, facts
                     else:
                         await asyncio.sleep(_REFUSED_RETRY_S)
 
@@ -538,7 +563,11 @@ class Recovery:
         it = await self.facts_in(self._origin)
         self.remember(
             Lasting(
-                retired=it.retired, purged=it.purged, revoked=it.revoked, revoked_tokens=it.revoked_tokens
+                retired=it.retired,
+                purged=it.purged,
+                revoked=it.revoked,
+                lapsed=it.lapsed,
+                revoked_tokens=it.revoked_tokens,
             )
         )
 
@@ -599,10 +628,14 @@ class Recovery:
             # Among themselves first, since the whole list is long and a fleet may enrol at once.
             some, self._unsaved = self._unsaved[:_MERGED_AT_ONCE], self._unsaved[_MERGED_AT_ONCE:]
             self._lasting = self._lasting.merged(reduce(Lasting.merged, some))
-        if self._lasting != before:
+        if self._lasting == before:
+            self._lasting = before
+        else:
             self._tell_others()
             self._uploading.request()
-            await asyncio.to_thread(lasting.remember, self._config, self._lasting)
+            # Release 0.8.0 reads no supplement from its disk, and may yet come back.
+            written = self._on_disk if self._catalog.format >= AGEING_LEVEL else None
+            self._on_disk = await asyncio.to_thread(lasting.remember, self._config, self._lasting, written)
         return True
 
     async def _write_to_origin(self) -> bool:
@@ -673,6 +706,22 @@ def _detaches_in(
                 yield old.name, Detached(seen, max(old.revision, seen[:1]))
 
 
+def _contradicts(record: object, facts: Lasting) -> bool:
+    if type(record) is Version:
+        return record.name in (facts.purged if record.retired else facts.retired) and not record.purged
+    if type(record) is Enrolment:
+        return (record.name, record.credential) in facts.revoked or record.credential in facts.lapsed
+    return False
+
+
+def _lapses_in(transitions: list[Transition], now: Callable[[], float]) -> Iterator[str]:
+    for old, new in transitions:
+        if type(old) is Enrolment:
+            for each in old.revoked_at.keys() - (new.revoked if type(new) is Enrolment else ()):
+                if now() - old.revoked_at[each] > REVOCATION_KEPT_S - DAY_S:
+                    yield each
+
+
 def _cordons_in(
     transitions: list[Transition], known: Mapping[str, Cordon], seen: tuple[int, int]
 ) -> Iterator[tuple[str, Cordon]]:
@@ -727,7 +776,7 @@ def _commands_for(facts: Lasting, state: CatalogState, generation: int) -> Itera
     for name, place in sorted(facts.places.items()):
         if (version := state.versions.get(name)) and not (version.republished_at or version.retired):
             yield replace(Claim.of(version).to_save(0), republished_at=place)
-    for name, credential in sorted(facts.revoked):
+    for name, credential in sorted(facts.revoked_among(state.unforgotten.values())):
         known = state.enrolments.get(name)
         if known is None or (known.credential is None and credential not in known.revoked):
             yield commands.EnrolMachine(name, credential)

@@ -114,6 +114,7 @@ def _without_decisions(facts: Lasting) -> Lasting:
     return Lasting(
         facts.cluster,
         revoked=facts.revoked,
+        lapsed=facts.lapsed,
         enrolled=facts.enrolled,
         serials=facts.serials,
         predecessors=facts.predecessors,

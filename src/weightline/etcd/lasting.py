@@ -9,11 +9,11 @@ import logging
 import secrets
 from collections.abc import Iterable
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from blake3 import blake3
 from msgspec import json
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from weightline.common import checked_json
 from weightline.common.config import ControllerConfig
@@ -32,6 +32,9 @@ from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import Damage, Version
 
 DETACHES_KEPT = 10_000
+LONGEST_SUPPLEMENT = 128 * 1024
+SUPPLEMENTS_A_LIST = 8
+"""A supplement may have this many bytes, and this fraction of its list's. Then the list is written anew."""
 _DRILL = "drill-"
 log = logging.getLogger(__name__)
 
@@ -119,6 +122,7 @@ def release_digest(deployment: Deployment | None) -> str:
 
 
 _Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting, Detached, Cordon, float)
+_Item = TypeVar("_Item")
 _Merging = TypeVar("_Merging", Ruling, Retention, Team, NamedToken, Mirror)
 
 
@@ -162,11 +166,18 @@ class Lasting(Data):
     """The origin has a claim or a note for each of its versions. Release 0.6.0 left no notes."""
     import_round: int = 0
     """A catalog of an earlier round may have marks that have ended since."""
+    lapsed: frozenset[str] = frozenset()
+    """Revoked credentials whose certificates have expired. Only an older backup still has a record of one."""
 
     @property
     def keys(self) -> set[tuple[str, str]]:
         """The keys that are not revoked, in pairs as those that are."""
         return {(each.name, key) for key, each in self.enrolled.items()}
+
+    def revoked_among(self, enrolments: Iterable[Enrolment]) -> frozenset[tuple[str, str]]:
+        """`revoked`, and those of `lapsed` that would still admit a machine."""
+        keys = ((each.name, key) for each in enrolments for key in (each.credential, each.released_key))
+        return self.revoked | {(name, key) for name, key in keys if key and key in self.lapsed}
 
     @property
     def standing(self) -> list[Fact]:
@@ -187,18 +198,26 @@ class Lasting(Data):
         if self.cluster and newer.cluster and self.cluster != newer.cluster:
             return newer
         retired, revoked, purged = (
-            self.retired | newer.retired,
-            self.revoked | newer.revoked,
-            self.purged | newer.purged,
+            _union(self.retired, newer.retired),
+            _union(self.revoked, newer.revoked),
+            _union(self.purged, newer.purged),
         )
+        lapsed = _union(self.lapsed, newer.lapsed)
+        # Neither list has a pair that it knows to have lapsed.
+        stale = _pairs_of(self.revoked, newer.lapsed) | _pairs_of(newer.revoked, self.lapsed)
         enrolled, kept = self.enrolled | newer.enrolled, _latest(self.kept, newer.kept)
         findings = _latest(self.findings, newer.findings)
         return Lasting(
             cluster=newer.cluster or self.cluster,
             retired=retired,
-            revoked=revoked,
+            revoked=revoked - stale if stale else revoked,
+            lapsed=lapsed,
             purged=purged,
-            enrolled={key: each for key, each in enrolled.items() if (each.name, key) not in revoked},
+            enrolled={
+                key: each
+                for key, each in enrolled.items()
+                if (each.name, key) not in revoked and key not in lapsed
+            },
             kept={name: each for name, each in kept.items() if name not in retired},
             serials=_latest(self.serials, newer.serials),
             findings={name: each for name, each in findings.items() if name not in purged},
@@ -208,7 +227,11 @@ class Lasting(Data):
             places={
                 name: at for name, at in _latest(self.places, newer.places).items() if name not in purged
             },
-            released=(self.released | newer.released) - revoked,
+            released=frozenset(
+                each
+                for each in self.released | newer.released
+                if each not in revoked and each[1] not in lapsed
+            ),
             predecessors=self.predecessors | newer.predecessors,
             has_noted_all=self.has_noted_all or newer.has_noted_all,
             import_round=max(self.import_round, newer.import_round),
@@ -222,13 +245,46 @@ class Lasting(Data):
             revoked_tokens=_joined(self.revoked_tokens, newer.revoked_tokens),
         )
 
+    def beyond(self, earlier: "Lasting") -> "Lasting":
+        """The facts that an earlier list of the same cluster lacks. Rulings need the sites beside them."""
+        changed: dict[str, Any] = {"cluster": self.cluster}
+        for field, now in asdict(self).items():
+            if now is not (before := getattr(earlier, field)) and now != before:
+                if isinstance(now, dict) and field != "sites":
+                    now = {name: each for name, each in now.items() if before.get(name) != each}
+                changed[field] = now - before if isinstance(now, frozenset) else now
+        return replace(Lasting(**changed), sites=self.sites) if "rulings" in changed else Lasting(**changed)
+
     def without_keys(self) -> "Lasting":
         """What a cluster with other authorities can inherit."""
         return replace(self, cluster="", enrolled={}, serials={}, released=frozenset())
 
 
+class Written(NamedTuple):
+    """A list as it was last written whole. Until that is worth doing again, a supplement has the rest."""
+
+    facts: Lasting = Lasting()
+    size: int = 0
+
+    def supplement(self, facts: Lasting) -> bytes | None:
+        """None if the list should be written anew."""
+        if facts.cluster != self.facts.cluster or facts.sites != self.facts.sites:
+            return None
+        text = checked_json.encode(facts.beyond(self.facts))
+        return text if len(text) <= min(LONGEST_SUPPLEMENT, self.size / SUPPLEMENTS_A_LIST) else None
+
+
+def _union(some: frozenset[_Item], others: frozenset[_Item]) -> frozenset[_Item]:
+    """A long list is not copied unless it changes."""
+    return some if others <= some else some | others
+
+
+def _pairs_of(pairs: frozenset[tuple[str, str]], credentials: frozenset[str]) -> set[tuple[str, str]]:
+    return {each for each in pairs if each[1] in credentials} if credentials else set()
+
+
 def _latest(some: dict[str, _Dated], others: dict[str, _Dated]) -> dict[str, _Dated]:
-    return some | {name: max(each, some.get(name, each)) for name, each in others.items()}
+    return some | {name: max(each, some.get(name, each)) for name, each in others.items()} if others else some
 
 
 def latest_detaches(detached: dict[str, Detached], most: int) -> dict[str, Detached]:
@@ -238,7 +294,7 @@ def latest_detaches(detached: dict[str, Detached], most: int) -> dict[str, Detac
 
 
 def _joined(some: dict[str, _Merging], others: dict[str, _Merging]) -> dict[str, _Merging]:
-    return some | {name: each.merged(some.get(name)) for name, each in others.items()}
+    return some | {name: each.merged(some.get(name)) for name, each in others.items()} if others else some
 
 
 def place_of(version: Version) -> float:
@@ -322,25 +378,41 @@ def decode(text: bytes) -> Lasting:
 
 def recall(config: ControllerConfig) -> Lasting:
     """Blocks. A list of an earlier release is written again in this one's form."""
+    # The supplement comes first, since it is deleted once the list has been written anew.
+    (recent, _), (lasting, text) = map(_read, reversed(_paths(config)))
+    if lasting.cluster and lasting.cluster == recent.cluster:
+        lasting = lasting.merged(recent)
+    if text and (not checked_json.has_checksum(text) or json.decode(text, type=_Inferred).took_over):
+        remember(config, lasting)
+    return lasting
+
+
+def _read(path: Path) -> tuple[Lasting, bytes]:
     try:
-        lasting = decode(text := _path(config).read_bytes())
-        if not checked_json.has_checksum(text) or json.decode(text, type=_Inferred).took_over:
-            remember(config, lasting)
-        return lasting
+        return decode(text := path.read_bytes()), text
     except FileNotFoundError:
         pass
     except (ValueError, OSError):
-        log.error("%s is damaged or unreadable, and counts as missing", _path(config))
-    return Lasting()
+        log.error("%s is damaged or unreadable, and counts as missing", path)
+    return Lasting(), b""
 
 
-def remember(config: ControllerConfig, lasting: Lasting) -> None:
-    """Blocks."""
+def remember(config: ControllerConfig, lasting: Lasting, written: Written | None = None) -> Written | None:
+    """Blocks. `written` is what the last call returned, and allows a supplement."""
+    whole, recent = _paths(config)
     try:
-        write_secret(_path(config), checked_json.encode(lasting), durable=True)
+        if written and whole.exists() and (text := written.supplement(lasting)):
+            write_secret(recent, text, durable=True)
+            return written
+        write_secret(whole, text := checked_json.encode(lasting), durable=True)
+        recent.unlink(missing_ok=True)
+        return Written(lasting, len(text))
     except OSError as error:
-        log.error("cannot write %s: %s", _path(config), error.strerror)
+        log.error("cannot write %s: %s", whole, error.strerror)
+        return None
 
 
-def _path(config: ControllerConfig) -> Path:
-    return Path(config.etcd_credentials) / "lasting.json"
+def _paths(config: ControllerConfig) -> tuple[Path, Path]:
+    return Path(config.etcd_credentials) / "lasting.json", Path(
+        config.etcd_credentials
+    ) / "lasting-recent.json"

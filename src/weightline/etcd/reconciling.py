@@ -53,7 +53,7 @@ def reconcile(
     state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: float, may_lack_facts: bool = False
 ) -> Iterator[Change]:
     """Drops what a lost write may have changed, and repeats the lasting facts. It names no record twice."""
-    enrolments, forgotten = _enrolments(state, facts, lost_keys)
+    enrolments, forgotten = _enrolments(state, facts, lost_keys, now)
     yield from (each for each in enrolments if each != state.enrolments.get(each.name))
     if membership.has_moved(state.sites, facts.sites):
         yield from (Deletion(Ruling, name) for name in state.rulings if name not in facts.rulings)
@@ -140,11 +140,17 @@ def _undrained(duty: Duty, is_cordoned: bool) -> Duty:
 
 
 def _enrolments(
-    state: CatalogState, facts: Lasting, lost_keys: Keys | None
+    state: CatalogState, facts: Lasting, lost_keys: Keys | None, now: float
 ) -> tuple[list[Enrolment], set[str]]:
     """Every enrolment as it should be, and the machines whose key in the backup has been revoked."""
     revoked, enrolled, released, lost = map(
-        _by_name, (facts.revoked, facts.keys, facts.released, lost_keys or ())
+        _by_name,
+        (
+            facts.revoked_among(state.enrolments.values()),
+            facts.keys,
+            facts.released,
+            [each for each in lost_keys or () if each[1] not in facts.lapsed],
+        ),
     )
     enrolments, forgotten, cordoned = [], set(), facts.cordoned
     for name in sorted({*state.enrolments, *revoked, *enrolled, *released, *lost}):
@@ -156,7 +162,8 @@ def _enrolments(
             if each.released_key and not (each.credential or each.unheard or alive)
             else []
         )
-        each = replace(each, revoked=tuple(dict.fromkeys((*each.revoked, *revoked[name], *given_up))))
+        new = {key: now for key in (*revoked[name], *given_up) if key not in each.revoked}
+        each = replace(each, revoked=(*each.revoked, *new), revoked_at=each.revoked_at | new)
         if (each.credential or each.released_key) in each.revoked:
             forgotten.add(name)
             each, alive = replace(each, credential=None, released_key=""), False

@@ -146,7 +146,7 @@ def _lacks_a_deployment(state: CatalogState) -> bool:
 def unheard_machine(state: CatalogState) -> str:
     """One that has not said since a restore what it runs, and that no operator has given up."""
     names = [name for name, each in state.inventories.items() if each.partial and not each.sequence]
-    names += [name for name, each in state.enrolments.items() if each.unheard and not state.is_alive(name)]
+    names += [name for name, each in state.unforgotten.items() if each.unheard and not state.is_alive(name)]
     return min((n for n in names if not (n in state.machines and state.machines[n].is_given_up)), default="")
 
 

@@ -87,6 +87,9 @@ class CatalogState:
         """The machines whose inventories have unsynced copies."""
         self.errands: dict[str, Errands] = {}
         self.enrolments: dict[str, Enrolment] = {}
+        self.unforgotten: dict[str, Enrolment] = {}
+        self.forgotten: dict[str, Enrolment] = {}
+        """These two divide the enrolments, so that everyday work can leave the many forgotten ones out."""
         self.starts: dict[str, Start] = {}
         self.deployments: dict[str, Deployment] = {}
         self._deleted_deployments: dict[str, DeletedDeployments] = {}
@@ -279,6 +282,11 @@ class CatalogState:
             found |= self.writing_back(name) | dict.fromkeys(left)
         return list(found)
 
+    def keyless(self) -> list[Enrolment]:
+        """The machines that must enrol again, or that are listed although their keys were revoked."""
+        listed = (self.forgotten[name] for name in self.forgotten.keys() & self.machines.keys())
+        return [*(each for each in self.unforgotten.values() if each.credential is None), *listed]
+
     def is_alive(self, machine: str) -> bool:
         return machine in self.machines and not self.machines[machine].dead
 
@@ -418,6 +426,10 @@ class CatalogState:
             self._uncounted.machine_changed(change.name, new)
         elif table is self.enrolments:
             self._uncounted.enrolment_changed(change.name, new)
+            self.unforgotten.pop(change.name, None)
+            self.forgotten.pop(change.name, None)
+            if new:
+                (self.forgotten if new.is_forgotten else self.unforgotten)[change.name] = new
         return old, new
 
     def _index_start(self, old: Start | None, new: Start | None) -> None:

@@ -11,10 +11,11 @@ from ssl import SSLContext
 from typing import NamedTuple, NoReturn
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from weightline.net.channel import Channel
 from weightline.net.network import Network
-from weightline.net.pki.identity import Role
+from weightline.net.pki.identity import Role, Signed
 from weightline.net.pki.refusals import REFUSED
 from weightline.policy.progress import has_only_advanced
 from weightline.protocol.messages import (
@@ -23,6 +24,7 @@ from weightline.protocol.messages import (
     FromAgent,
     Heartbeat,
     Hello,
+    PackedKeys,
     Rejection,
     Revoked,
     StillRevoked,
@@ -51,6 +53,8 @@ NAME_WAIT_S = 6.0
 MAX_BACKOFF_S = 1.0
 MAX_TURNED_AWAY_S = 3.0
 """A controller hangs up on callers for which it has no time. Dialling on at once adds to the crowd."""
+MOST_PROOFS = 400
+"""Each change to the revoked credentials brings one, and each is a file."""
 MUTE_CONNECTIONS = 5
 """A controller that refuses the certificate hangs up without a word, after a handshake that seemed good."""
 
@@ -296,6 +300,9 @@ class ControllerConnection:
     def _note_revoked(self, message: Revoked) -> None:
         """An incomplete list takes nothing away, and is answered with all that this machine was told."""
         self._revoked_digest = message.digest
+        if message.packed:
+            keys = msgpack.decode(msgpack.decode(message.proof, type=Signed).content, type=PackedKeys)
+            message = replace(message, added=tuple(keys.listed))
         if message.whole:
             if self._active and self.proofs and not (self.knows_revoked and self.revoked <= {*message.added}):
                 self._active.channel.send(StillRevoked(self.proofs))
@@ -304,6 +311,10 @@ class ControllerConnection:
         if message.proof and not self.revoked.issuperset(message.added):
             self.proofs += (message.proof,)
         self.revoked = {*self.revoked.difference(message.expired), *message.added}
+        if len(self.proofs) > MOST_PROOFS + int(self._process_id, 16) % MOST_PROOFS and self.knows_revoked:
+            # The whole list replaces them with one. Machines that began together ask at different times.
+            self._revoked_digest = 0
+            self._say_hello()
 
     def _bar(self, names: tuple[str, ...]) -> None:
         self.barred.update(names)

@@ -1,5 +1,7 @@
 """What agents and controllers say to each other."""
 
+import zlib
+from collections.abc import Iterable
 from typing import Literal
 
 from weightline.records.base import Data
@@ -77,6 +79,34 @@ class Revoked(Data, tag="revoked"):
     whole: bool = False
     proof: bytes = b""
     """`added`, as a controller has signed it."""
+    packed: bool = False
+    """`added` is left out, since `proof` has it as `PackedKeys`. It needs `AGEING_LEVEL`."""
+
+
+class PackedKeys(Data, tag="packed_keys"):
+    """Machines' names and credentials, in under a quarter of the bytes that a list and its proof take."""
+
+    names: bytes
+    credentials: bytes
+
+    @classmethod
+    def of(cls, names: dict[str, str]) -> "PackedKeys":
+        """From each credential's name. Raises ValueError unless `credential_of` has made them all."""
+        order = sorted(names, key=names.__getitem__)
+        packed = cls(
+            zlib.compress(" ".join(map(names.__getitem__, order)).encode(), 1), bytes.fromhex("".join(order))
+        )
+        if packed.listed != order:
+            raise ValueError("not credentials")
+        return packed
+
+    @property
+    def listed(self) -> list[str]:
+        return self.credentials.hex(" ", 16).split()
+
+    @property
+    def keys(self) -> Iterable[tuple[str, str]]:
+        return zip(zlib.decompress(self.names).decode().split(), self.listed, strict=True)
 
 
 class StillRevoked(Data, tag="still_revoked"):

@@ -27,6 +27,8 @@ GPU_CORDONS_LEVEL = 5
 """That of 0.9.0, which brought `cordon --gpu`."""
 ERRANDS_LEVEL = 5
 """That of 0.9.0, from which the catalog records what each machine was told to fetch."""
+AGEING_LEVEL = 5
+"""That of 0.9.0, which packs revocations, lets their records lapse, and supplements the lasting facts."""
 LEAST_LEVEL = 4
 """That of 0.8.0, the oldest release that may run beside this one. A lower format is raised to it."""
 

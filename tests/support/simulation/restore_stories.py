@@ -2,18 +2,25 @@
 
 import asyncio
 from collections.abc import Awaitable
+from random import Random
+from unittest.mock import patch
 
 import pytest
 
 from tests.support.simulation import fleet_stories
 from tests.support.simulation.asking_stories import _ask, _delay, _read, _save, _sites, _states, _stop
+from tests.support.simulation.disasters import Bystander
 from tests.support.simulation.fleet_stories import Story, _cause_of, _lose_everything, _view
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.names import SharedNames
+from tests.support.simulation.nodes import Machine
 from weightline.controller.api import deployments, starts, stops, tokens
 from weightline.controller.api.paging import PageQuery
+from weightline.etcd.lasting import Lasting
+from weightline.origin import layout
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
+from weightline.records.joining import DAY_S
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import TokenBody, hash_of
@@ -371,3 +378,111 @@ async def a_read_that_waits_for_another_site_shows_no_dead_server_as_well(world:
     pages = [each for each in await asyncio.gather(*reads, return_exceptions=True) if isinstance(each, list)]
     assert len(pages) > 50
     assert all(page[0].reason for page in pages)
+
+
+async def _add_machine(site: SimulatedSite, name: str) -> Machine:
+    """With a credential as long as a real one, since only those are packed."""
+    await site.submit(commands.EnrolMachine(name, key := name.encode().hex().ljust(32, "0")))
+    site.machines.append(Machine(name, Random(name), Bystander(), site.members, key))
+    await asyncio.sleep(10)
+    return site.machines[-1]
+
+
+async def _forget(site: SimulatedSite, machine: Machine) -> None:
+    machine.process.paused = True
+    await site.submit(commands.DeclareDead((machine.name,)))
+    await site.confirm(commands.ForgetMachines((machine.name,)))
+
+
+async def _set_clocks(site: SimulatedSite, days: float) -> None:
+    for controller in site.controllers:
+        controller.clock_error_s = days * DAY_S
+    await asyncio.sleep(20)
+
+
+@story
+async def a_machine_whose_record_has_lapsed_stays_out_and_one_that_was_away_returns(
+    world: SharedNames,
+) -> None:
+    (a,) = await _sites(world, "a")
+    gone, away, last = [await _add_machine(a, name) for name in ("gone", "away", "last")]
+    backup, away.process.paused = await a.back_up(), True
+    await _forget(a, gone)
+    await _set_clocks(a, 403)
+    await _forget(a, last)
+    await asyncio.sleep(5)
+    assert "gone" not in a.state.enrolments and a.machines[0].link.revoked == {last.credential}
+    # The clocks were wrong, so its certificate is still good.
+    await _set_clocks(a, 0)
+    gone.process.resume()
+    away.process.resume()
+    for _ in range(300):
+        await asyncio.sleep(0.1)
+        assert "gone" not in a.state.machines
+    assert away.link.welcomed
+    for is_cut_off in (False, True):
+        a.lose_disks(a.controllers[: 1 if is_cut_off else 3])
+        if is_cut_off:
+            world.fleet.cut("a")
+        await asyncio.sleep(1)
+        await a.restore(backup)
+        await asyncio.sleep(30)
+        assert sorted(a.state.machines) == ["away", "m0"] and a.state.enrolments["gone"].is_forgotten
+
+
+@story
+async def a_new_machine_can_vouch_for_a_packed_list(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    a.machines[0].process.paused = True
+    await _forget(a, a.machines[0])
+    await _set_clocks(a, 401)
+    gone, backup = await _add_machine(a, "gone"), await a.back_up()
+    await _forget(a, gone)
+    witness = await _add_machine(a, "witness")
+    assert witness.link.revoked == {gone.credential} and b"packed_keys" in witness.link.proofs[0]
+    world.fleet.cut("a")
+    a.lose_disks(a.controllers)
+    await asyncio.sleep(1)
+    await a.restore(backup)
+    await asyncio.sleep(30)
+    assert a.state.enrolments["gone"].revoked == (gone.credential,)
+
+
+@story
+async def a_long_list_is_supplemented_and_a_restore_reads_it_all(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    machines = [await _add_machine(a, f"n{number}") for number in range(3)]
+    backup = await a.back_up()
+    for controller in a.controllers:
+        controller.core.recovery.remember(Lasting(retired=frozenset(f"old:{n}" for n in range(2000))))
+    await asyncio.sleep(10)
+    objects = world.fleet.store.objects
+    long = {key for key in objects if key.startswith(layout.CATALOGS)}
+    for machine in machines:
+        await _forget(a, machine)
+    await a.confirm(commands.RetireVersion("m:1"))
+    await asyncio.sleep(10)
+    lists = {key for key in objects if key.startswith(layout.CATALOGS)}
+    assert long < lists and len(lists) == 2 * len(long)
+    # The origin is put back to before the supplements, and gets them again.
+    for key in lists - long:
+        del objects[key]
+    await asyncio.sleep(15)
+    a.lose_disks(a.controllers)
+    await asyncio.sleep(1)
+    await a.restore(backup)
+    await asyncio.sleep(30)
+    assert list(a.state.machines) == ["m0"] and a.state.versions["m:1"].retired
+
+
+@story
+async def a_machine_that_runs_for_years_keeps_few_proofs(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    link, most = a.machines[0].link, 0
+    with patch("weightline.protocol.controller_connection.MOST_PROOFS", 5):
+        for number in range(120):
+            await a.submit(commands.EnrolMachine(f"n{number}", f"{number:032x}"))
+            await a.submit(commands.ForgetMachines((f"n{number}",)))
+            await asyncio.sleep(0.3)
+            most = max(most, len(link.proofs))
+    assert len(link.revoked) == 120 and 5 < most <= 11 and a.machines[0].link is link

@@ -3,7 +3,9 @@
 import ssl
 from typing import NamedTuple
 
-from weightline.net.pki.identity import Identity
+from msgspec import msgpack
+
+from weightline.net.pki.identity import Identity, Signed
 from weightline.net.pki.site_trust import visitor
 
 
@@ -36,13 +38,13 @@ class FakeTrust:
         return Visit(caller, self.authority_of(secret), authority)
 
     def sign(self, content: bytes) -> bytes:
-        return self.authority.encode() + b"\0" + content
+        return msgpack.encode(Signed(content, self.authority.encode(), b""))
 
     def read_own(self, signed: bytes) -> bytes:
-        signer, _, content = signed.partition(b"\0")
-        if signer != self.authority.encode():
+        opened = msgpack.decode(signed, type=Signed)
+        if opened.certificate != self.authority.encode():
             raise ValueError
-        return content
+        return opened.content
 
     def shake_hands(self, visit: Visit) -> Identity:
         if visit.expects != self.authority:

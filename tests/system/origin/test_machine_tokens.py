@@ -2,6 +2,7 @@
 
 import asyncio
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -13,7 +14,7 @@ from weightline.client.kubernetes import KubernetesCalls
 from weightline.common.config import OriginConfig, load
 from weightline.controller.origin_tokens import OriginTokens
 from weightline.net.pki.authority import credential_of, load_key, signing_request
-from weightline.origin.machine_tokens import machine_token
+from weightline.origin.machine_tokens import machine_token, revocation_key
 from weightline.records.machines import Enrolment
 
 
@@ -49,6 +50,31 @@ async def test_a_revocation_ends_one_machines_token(origin, tokens):
         while await may_read(origin.url, leaver):
             await asyncio.sleep(0.01)
     assert await may_read(origin.url, other)
+
+
+async def test_a_long_list_is_compared_only_when_the_origin_has_been_put_back(origin, monkeypatch):
+    monkeypatch.setattr("weightline.controller.origin_tokens.COMPARE_EVERY_S", 0.01)
+    bucket = origin.writer().bucket
+    tokens, bucket.sizes = OriginTokens(origin.access, bucket), AsyncMock(wraps=bucket.sizes)
+    tokens.lapsed = lambda: frozenset({"lapsed"})
+    running = asyncio.create_task(tokens.run())
+
+    async def await_refusals(*credentials: str) -> None:
+        async with asyncio.timeout(60):
+            for each in credentials:
+                while await may_read(origin.url, tokens.token_for(each)):
+                    await asyncio.sleep(0.01)
+
+    tokens.catalog_changed([(None, Enrolment("m", None, many := tuple(f"c{n}" for n in range(30))))])
+    await await_refusals("lapsed", *many)
+    tokens.catalog_changed([(None, Enrolment("n", None, ("last",)))])
+    await await_refusals("last")
+    assert bucket.sizes.call_count == 1
+    for each in ("lapsed", "c3", "last"):
+        await bucket.delete(revocation_key(each))
+    await await_refusals("lapsed", "c3", "last")
+    running.cancel()
+    await asyncio.wait([running])
 
 
 def test_the_gates_token_cannot_revoke_a_machine_by_enrolling_its_key_under_another_name(up):

@@ -106,7 +106,7 @@ class Api:
         """It does not wait for a machine that must first enrol again."""
         doubts, until, state = self.render.doubts, self.render.doubts.expected_by, self.state
         if replicas and self.core.monotonic() < until:
-            keyless = {name for name, each in state.enrolments.items() if each.credential is None}
+            keyless = {each.name for each in state.keyless()}
             starts = filter(None, map(state.starts.get, replicas))
             replicas = (
                 {each.name for each in starts if keyless.isdisjoint(each.machines)} if keyless else replicas

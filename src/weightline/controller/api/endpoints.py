@@ -153,7 +153,7 @@ def _refuse_if_unknowable(api: Api, only: str | None) -> None:
     While that hides most of a deployment, or may hide all, a router is better off with its old list.
     """
     state, may_be_anywhere = api.state, only is None
-    unenrolled = [each for each in state.enrolments.values() if each.credential is None]
+    unenrolled = state.keyless()
     records = filter(None, (state.machines.get(each.name) for each in unenrolled))
     without_key = {record.name for record in records if not record.dead}
 

@@ -62,7 +62,7 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
         unclaimed=tuple(uid for uid, start in starts.items() if is_steered(start)),
         damaged=tuple(damaged),
         groups={name: group.digest for name, group in state.pod_groups.items()},
-        unregistered=tuple(name for name in state.enrolments if _is_unregistered(api, name)),
+        unregistered=tuple(name for name in state.unforgotten if _is_unregistered(api, name)),
         confirmed=confirmed,
         unsound={owner.uid: versions for owner, versions in damaged.items()},
         roomless={uid: report.machine for report in reports for uid in report.roomless},

@@ -6,6 +6,7 @@ from collections import OrderedDict, deque
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cache
 from itertools import islice
 from typing import Any, cast
 
@@ -55,7 +56,7 @@ from weightline.records.commands import AdoptServers, ClaimPod, Command, DrainBy
 from weightline.records.custody import Custody, CustodyOrders
 from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
-from weightline.records.levels import ERRANDS_LEVEL, LEAST_LEVEL, too_old
+from weightline.records.levels import AGEING_LEVEL, ERRANDS_LEVEL, LEAST_LEVEL, too_old
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.mirrors import Mirror
 from weightline.records.orders import Orders
@@ -96,6 +97,7 @@ class _Session:
     name: str
     channel: Channel[FromAgent]
     incarnation: int = 0
+    level: int = 0
     orders: Orders | None = None
     custody: CustodyOrders | None = None
     """As last worked out. It changes far less often than the starts do."""
@@ -139,6 +141,7 @@ class AgentSessions:
         *,
         on_answer: Callable[[str, Answer], None] = lambda *_: None,
         on_still_revoked: Callable[[tuple[bytes, ...]], None] = lambda _: None,
+        refuse_lapsed: Callable[[str, str], None] = lambda *_: None,
         serve: Callable[
             [str, GivingUp | Proving | Visited, Callable[[ToAgent], None]], Coroutine[None, None, None]
         ] = lambda *_: asyncio.sleep(0),
@@ -151,6 +154,7 @@ class AgentSessions:
             serve,
             mirrors,
         )
+        self._refuse_lapsed = refuse_lapsed
         self._clock = clock
         self._catalog = catalog
         self._health = health
@@ -240,7 +244,9 @@ class AgentSessions:
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         others = [pair for pair in transitions if type(pair[0] or pair[1]) is not Start]
-        for _, record in others:
+        for old, record in others:
+            if isinstance(old, Enrolment):
+                self.revocations.drop(old.revoked)
             if isinstance(record, Enrolment):
                 self.revocations.note(record)
         for machine, guidance in list(self._early_guidance.items()):
@@ -334,9 +340,12 @@ class AgentSessions:
     def _announce_revocations(self) -> None:
         awaits_facts = self._catalog.state.deleted_deployments.awaits_facts
         if change := self.revocations.update(self._clock.now(), awaits_facts):
-            framed = frame(change)
+            framed = cache(lambda packed: frame(self.revocations.whole(packed) if change.whole else change))
             for session in list(self._sessions.values()):
-                session.channel.send_framed(framed)
+                session.channel.send_framed(framed(self._may_pack(session)))
+
+    def _may_pack(self, session: _Session) -> bool:
+        return min(session.level, self._catalog.format) >= AGEING_LEVEL
 
     def _receive(self, session: _Session, message: FromAgent) -> None:
         active = self._sessions.get(session.name) is session
@@ -425,9 +434,9 @@ class AgentSessions:
         if earlier not in (None, session):
             earlier.channel.close()
         self._announce_revocations()
-        self._sessions[session.name] = session
+        self._sessions[session.name], session.level = session, hello.spec.level
         if hello.revoked_digest != self.revocations.digest or self.revocations.is_incomplete:
-            session.channel.send(self.revocations.whole())
+            session.channel.send(self.revocations.whole(self._may_pack(session)))
             session.owes_proofs = True
         session.incarnation = machine.incarnation
         self._mark_heard(session.name)
@@ -444,6 +453,7 @@ class AgentSessions:
             raise WeightlineError(
                 Code.CATALOG_UNAVAILABLE, "this controller is not in touch with the catalog"
             )
+        self._refuse_lapsed(session.name, credential)
         machine, enrolment = state.machines.get(session.name), state.enrolments.get(session.name)
         just_forgotten = (
             enrolment and enrolment.is_forgotten and enrolment.forgotten_in == self._catalog.generation

@@ -81,6 +81,7 @@ class _EnrolmentHandler:
     async def _check_enrolled(self, name: str, credential: str) -> None:
         # A stale image would renew the certificate of a machine that was just forgotten.
         await self._core.barrier()
+        self._core.recovery.refuse_lapsed(name, credential)
         enrolment = self._core.catalog.state.enrolments.get(name)
         if enrolment is None or enrolment.credential != credential:
             raise WeightlineError(

@@ -6,7 +6,7 @@ from contextlib import suppress
 from blake3 import blake3
 from msgspec import msgpack
 
-from weightline.protocol.messages import INCOMPLETE, Revoked
+from weightline.protocol.messages import INCOMPLETE, PackedKeys, Revoked
 from weightline.records.base import Data
 from weightline.records.joining import DAY_S
 from weightline.records.machines import REVOCATION_KEPT_S, Enrolment
@@ -23,7 +23,7 @@ def proved_by(proofs: Iterable[bytes], read_own: Callable[[bytes], bytes]) -> fr
     keys = set[tuple[str, str]]()
     for proof in proofs:
         with suppress(OSError, ValueError):
-            keys.update(msgpack.decode(read_own(proof), type=_Proved).keys)
+            keys.update(msgpack.decode(read_own(proof), type=_Proved | PackedKeys).keys)
     return frozenset(keys)
 
 
@@ -36,13 +36,14 @@ class Revocations:
     def __init__(self, sign: Callable[[bytes], bytes] = lambda _: b"") -> None:
         self.sign = sign
         self._names: dict[str, str] = {}
-        self._whole: Revoked | None = None
+        self._whole: dict[bool, Revoked] = {}
         self.listed: dict[str, None] = {}
         self.is_incomplete = False
         self._hash = 0
         self._revoked_at: dict[str, float | None] = {}
         """Release 0.3.0 noted no time, so its revocations stay listed."""
         self._unlisted: list[str] = []
+        self._dropped: set[str] = set()
         self._day = 0
 
     @property
@@ -50,16 +51,28 @@ class Revocations:
         return INCOMPLETE if self.is_incomplete else self._hash
 
     def note(self, enrolment: Enrolment) -> None:
+        self._dropped.difference_update(enrolment.revoked)
         for credential in enrolment.revoked:
             if credential not in self._revoked_at:
                 self._revoked_at[credential] = enrolment.revoked_at.get(credential)
                 self._names[credential] = enrolment.name
                 self._unlisted.append(credential)
 
-    def whole(self) -> Revoked:
-        if self._whole is None:
-            self._whole = Revoked(self.digest, tuple(self.listed), whole=True, proof=self._proof(self.listed))
-        return self._whole
+    def drop(self, credentials: Iterable[str]) -> None:
+        """The catalog no longer has them. They stay until they expire, since a restore may have lost them."""
+        self._dropped.update(credentials)
+
+    def whole(self, packed: bool = False) -> Revoked:
+        if packed and packed not in self._whole:
+            with suppress(ValueError, WeightlineError):
+                keys = PackedKeys.of({each: self._names[each] for each in self.listed})
+                if proof := self.sign(msgpack.encode(keys)):
+                    self._whole[packed] = Revoked(self.digest, whole=True, proof=proof, packed=True)
+        if packed not in self._whole:
+            self._whole[packed] = Revoked(
+                self.digest, (*self.listed,), whole=True, proof=self._proof(self.listed)
+            )
+        return self._whole[packed]
 
     def _proof(self, credentials: Iterable[str]) -> bytes:
         try:
@@ -73,8 +86,12 @@ class Revocations:
         """Returns the change since the last call. Entries expire by whole days, so controllers agree."""
         expired: list[str] = []
         if (day := int(now // DAY_S)) != self._day:
-            self._day, self._unlisted = day, list(self._revoked_at)
+            self._day = day
             expired = [each for each in self.listed if not self._matters(each)]
+            for each in [each for each in self._dropped if not self._matters(each)]:
+                self._dropped.remove(each)
+                del self._revoked_at[each], self._names[each]
+            self._unlisted = list(self._revoked_at)
         added = [each for each in self._unlisted if each not in self.listed and self._matters(each)]
         self._unlisted.clear()
         for credential in expired:
@@ -83,11 +100,11 @@ class Revocations:
         for credential in (*added, *expired):
             self._hash ^= int.from_bytes(blake3(credential.encode()).digest(8))
         if is_incomplete != self.is_incomplete:
-            self.is_incomplete, self._whole = is_incomplete, None
+            self.is_incomplete, self._whole = is_incomplete, {}
             return self.whole()
         if not (added or expired):
             return None
-        self._whole = None
+        self._whole = {}
         return Revoked(self.digest, tuple(added), tuple(expired), proof=self._proof(added) if added else b"")
 
     def _matters(self, credential: str) -> bool:

@@ -47,6 +47,14 @@ class Identity(Data):
         return cls(Role(role), name, credential)
 
 
+class Signed(Data):
+    """What `signatures.sign` gives."""
+
+    content: bytes
+    certificate: bytes
+    signature: bytes
+
+
 class Credentials:
     """A folder with the authorities that a node trusts, its certificate and its key."""
 

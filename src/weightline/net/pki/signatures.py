@@ -10,8 +10,7 @@ from cryptography.x509.oid import NameOID
 from msgspec import DecodeError, msgpack
 
 from weightline.net.pki.authority import load_key
-from weightline.net.pki.identity import Credentials, Role
-from weightline.records.base import Data
+from weightline.net.pki.identity import Credentials, Role, Signed
 
 _PURPOSE = b"signed by a controller of Weightline\0"
 _ALGORITHM = ec.ECDSA(hashes.SHA256())
@@ -25,22 +24,16 @@ _MISMATCHES = (
 )
 
 
-class _Signed(Data):
-    content: bytes
-    certificate: bytes
-    signature: bytes
-
-
 def sign(credentials: Credentials, content: bytes) -> bytes:
     signature = load_key(credentials.key).sign(_PURPOSE + content, _ALGORITHM)
-    return msgpack.encode(_Signed(content, credentials.certificate.read_bytes(), signature))
+    return msgpack.encode(Signed(content, credentials.certificate.read_bytes(), signature))
 
 
 def read_own(credentials: Credentials, data: bytes) -> bytes:
     """Raises ValueError unless a controller of this cluster has signed it."""
     for authority in x509.load_pem_x509_certificates(credentials.authority.read_bytes()):
         with suppress(*_MISMATCHES):
-            signed = msgpack.decode(data, type=_Signed)
+            signed = msgpack.decode(data, type=Signed)
             certificate = x509.load_pem_x509_certificate(signed.certificate)
             certificate.verify_directly_issued_by(authority)
             (role,) = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATION_NAME)

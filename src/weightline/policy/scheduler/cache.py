@@ -146,9 +146,9 @@ class SchedulerCache:
     @property
     def have_all_reported(self) -> bool:
         """Whether no machine, dead or alive, can run anything that this scheduler has yet to hear of."""
-        machines, enrolments = self.state.machines, self.state.enrolments.values()
-        return all(map(self.report_of, machines.values())) and all(
-            each.name in machines or each.is_forgotten for each in enrolments
+        machines = self.state.machines
+        return (
+            all(map(self.report_of, machines.values())) and self.state.unforgotten.keys() <= machines.keys()
         )
 
     @property

@@ -1,6 +1,7 @@
 """Commands on machines: which key may use a name, and what operators want of them."""
 
 from collections.abc import Iterable
+from heapq import nsmallest
 
 from msgspec.structs import replace
 
@@ -9,6 +10,8 @@ from weightline.policy.scheduler.faulty import without_gpus
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
 from weightline.records.commands import DeclareDead, DrainBy, EnrolMachine, ForgetMachines, SetDuty
+from weightline.records.joining import DAY_S
+from weightline.records.levels import AGEING_LEVEL
 from weightline.records.machines import (
     REVOCATION_KEPT_S,
     Duty,
@@ -23,17 +26,14 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
 
 REFUSAL_NOTED_EVERY_S = 60.0
+LAPSES_A_DEPARTURE = 2
 
 
 def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
     name = command.machine
     known = cache.state.enrolments.get(name) or Enrolment(name, None)
     if command.credential in known.revoked:
-        raise WeightlineError(
-            Code.UNAUTHORIZED,
-            f"machine {name} was forgotten; delete its agent's credentials folder "
-            "and enrol it again with a join token",
-        )
+        raise was_forgotten(name)
     if command.was_lost and known.forgotten_in == cache.generation and known.credential != command.credential:
         cache.write(_revoke(known, command.credential, cache.now))
     elif command.is_released:
@@ -51,6 +51,11 @@ def enrol(cache: SchedulerCache, command: EnrolMachine) -> None:
         )
     elif command.revoking and command.revoking not in known.revoked:
         cache.write(_revoke(known, command.revoking, cache.now))
+
+
+def was_forgotten(name: str) -> WeightlineError:
+    remedy = "delete its agent's credentials folder and enrol it again with a join token"
+    return WeightlineError(Code.UNAUTHORIZED, f"machine {name} was forgotten; {remedy}")
 
 
 def is_only_enrolled(state: CatalogState, name: str) -> bool:
@@ -141,6 +146,16 @@ def forget(cache: SchedulerCache, command: ForgetMachines) -> None:
                 enrolment = replace(enrolment, forgotten_in=cache.generation)
             if enrolment != known:
                 cache.write(enrolment)
+    if cache.format >= AGEING_LEVEL and not command.only_credential:
+        _drop_lapsed(cache, LAPSES_A_DEPARTURE * len(command.machines))
+
+
+def _drop_lapsed(cache: SchedulerCache, most: int) -> None:
+    """Only a few for each machine that goes, so that a wrong clock can take little, and the oldest first."""
+    dated = (each for each in cache.state.forgotten.values() if len(each.revoked_at) == len(each.revoked))
+    for at, name in nsmallest(most, ((max(each.revoked_at.values()), each.name) for each in dated)):
+        if cache.now - at >= REVOCATION_KEPT_S + 2 * DAY_S:  # By then no controller lists it.
+            cache.write(Deletion(Enrolment, name))
 
 
 def _revoke(enrolment: Enrolment, credential: str | None, now: float) -> Enrolment:

@@ -84,7 +84,7 @@ class Returns:
                 if its_version != version or team not in ("", owner_of(deployment, state.teams))
             }
             self._never_adopt(machine, [server for server in machine.reprieves if server not in others])
-        for enrolment in [each for each in state.enrolments.values() if each.reprieves]:
+        for enrolment in [each for each in state.unforgotten.values() if each.reprieves]:
             self._never_adopt(enrolment, enrolment.reprieves)
 
     def _never_adopt(self, record: Machine | Enrolment, servers: Iterable[str]) -> None:

@@ -95,7 +95,7 @@ class OwnSite:
         waited_s = core.monotonic() - self._missed_at.setdefault(self._catalog.generation, core.monotonic())
         state = self._state
         awaited = [name for name, each in state.machines.items() if not each.dead]
-        awaited += (name for name in state.enrolments if is_only_enrolled(state, name))
+        awaited += (name for name in state.unforgotten if is_only_enrolled(state, name))
         may_lack_machines = self._catalog.recovering or state.deleted_deployments.awaits_facts
         if (may_lack_machines or not reports.keys() >= {*awaited}) and waited_s < core.config.dead_after_s:
             return False

@@ -42,7 +42,7 @@ def awaits_any(cache: SchedulerCache) -> bool:
 def _unadopted(cache: SchedulerCache) -> list[str | None] | None:
     """The deployment of each server that is still to be adopted. None until all machines have reported."""
     state = cache.state
-    if any(is_only_enrolled(state, name) or is_unheard(state, name) for name in state.enrolments):
+    if any(is_only_enrolled(state, name) or is_unheard(state, name) for name in state.unforgotten):
         return None
     unadopted: list[str | None] = []
     for machine in (each for each in state.machines.values() if not each.dead):
