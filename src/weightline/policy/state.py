@@ -75,6 +75,9 @@ class CatalogState:
 
     def __init__(self) -> None:
         self.versions: dict[str, Version] = {}
+        self.current: dict[str, Version] = {}
+        """All versions but those whose purges have ended. Everyday work scans only these."""
+        self._departed = 0
         self.parts: dict[str, Version] = {}
         """The records of versions' parts, which are derived and never stored."""
         self._shares: dict[str, tuple[Version, list[str]]] = {}
@@ -401,6 +404,10 @@ class CatalogState:
         elif table is self.inventories:
             self._index_inventory(change.name, old, new)
         elif table is self.versions:
+            if new and not (new.purged and new.archived and not new.uncleared):
+                self.current[new.name] = new
+            elif self.current.pop(change.name, None):
+                self._tidy()
             self._derive_parts(old, new)
             self.lineage.forget(change.name)
             self._index_tag(change.name, old, new, self.taken)
@@ -430,7 +437,23 @@ class CatalogState:
             self.forgotten.pop(change.name, None)
             if new:
                 (self.forgotten if new.is_forgotten else self.unforgotten)[change.name] = new
+        if new is None and (table is self.machines or table is self.deployments):
+            self._tidy()
         return old, new
+
+    def _tidy(self) -> None:
+        """Merely reading these indexes adds an entry, so those of what has gone are swept now and then."""
+        self._departed += 1
+        if 8 * self._departed > len(self.holders) + len(self.starts_on) + len(self.starts_of_deployment):
+            self._departed = 0
+            indexes: tuple[tuple[dict[str, Any], Container[str]], ...] = (
+                *((each, self.machines) for each in (self.starts_on, self.custody_on, self.leases_on)),
+                *((each, self.deployments) for each in (self.starts_of_deployment, self.standbys_of)),
+                *((each, self.current) for each in (self.holders, self.remains_on)),
+            )
+            for index, table in indexes:
+                for name in [name for name, each in index.items() if not (each or name in table)]:
+                    del index[name]
 
     def _index_start(self, old: Start | None, new: Start | None) -> None:
         if old and old.machine:

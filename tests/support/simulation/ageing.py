@@ -52,7 +52,9 @@ def census(root: object, label: str) -> Counter[str]:
 class Ageing(SharedNames):
     """In each round one machine is replaced, one release is rolled out, and one adapter comes and goes."""
 
-    def __init__(self, folder: Path, rounds: int, days: float, look: Callable[[int, Counter[str]], None]) -> None:
+    def __init__(
+        self, folder: Path, rounds: int, days: float, look: Callable[[int, Counter[str]], None]
+    ) -> None:
         super().__init__(0, folder)
         self._rounds, self._days, self._look, self._numbers = rounds, days, look, count()
 
@@ -80,7 +82,9 @@ class Ageing(SharedNames):
             counts += census([controller.core, site.api_of(controller.core)], label)
         counts += census([site.machines[0].agent.state, site.machines[0].link], "agent")
         counts["agent's files"] = len(site.machines[0].agent.disk.files())
-        counts += Counter({f"catalog {kind.__name__}": len(each) for kind, each in site.disks.records.items()})
+        counts += Counter(
+            {f"catalog {kind.__name__}": len(each) for kind, each in site.disks.records.items()}
+        )
         return counts + Counter(f"origin {key.split('/')[1]}" for key in self.store.objects)
 
     async def _wait(self, goal: str, reached: Callable[[], object]) -> None:
@@ -122,7 +126,9 @@ class Ageing(SharedNames):
         await self.save(site, f"{name}:1", name.encode())
         await site.submit(commands.Attach(target, name, f"{name}:1"))
         attached = [Stage.ATTACHED] * MACHINES
-        await self._wait(f"{name} serves", lambda: [b.stage for b in site.state.bindings.values()] == attached)
+        await self._wait(
+            f"{name} serves", lambda: [b.stage for b in site.state.bindings.values()] == attached
+        )
         await site.submit(commands.Detach(target, name))
         await self._wait(f"{name} has gone", lambda: not site.state.bindings)
         await self._purge(f"{name}:1")
@@ -138,5 +144,7 @@ def growth(rounds: int, days: float) -> dict[str, float]:
     with tempfile.TemporaryDirectory(prefix="weightline-ageing-") as folder:
         play(Ageing(Path(folder), rounds, days, lambda _, counts: looks.append(counts)), "ageing")
     first, second, last = looks
-    rates = {path: min(second[path] - first[path], last[path] - second[path]) / (rounds // 3) for path in last}
+    rates = {
+        path: min(second[path] - first[path], last[path] - second[path]) / (rounds // 3) for path in last
+    }
     return {path: round(rate, 1) for path, rate in sorted(rates.items()) if rate >= 0.5}

@@ -24,6 +24,8 @@ class FleetTally:
     def touch(self, machines: Iterable[str]) -> None:
         for name in machines:
             self._stale[name] = None
+            if name not in self._counted and name not in self._state.machines:
+                del self._stale[name]
 
     def refresh(self) -> Iterator[None]:
         """Takes in every change from before the first step. The caller may pause between steps."""

@@ -426,7 +426,7 @@ class Audit:
 
     def _uncached(self, most: int) -> list[str]:
         state = self._catalog.state
-        names = self._unpurged(name for name in state.versions if not state.holding_any(name))
+        names = self._unpurged(name for name in state.current if not state.holding_any(name))
         return random.sample(names, min(most, len(names)))
 
     def _held_on(self, machines: Iterable[str]) -> list[str]:

@@ -159,6 +159,8 @@ class Planner:
                 self._version_changed(
                     index.version(name), self._state.parts.get(name, record) if new else None, now
                 )
+            if record.purged and record.archived:
+                self._forget_purged([index.versions[name] for name in copy_names(record)])
         elif isinstance(record, Lease) and record.purpose is leases.Purpose.KEEP:
             if known := (self._fleet.host if new else self._fleet.by_name.get)(record.machine):
                 version = index.version(record.version)
@@ -203,9 +205,19 @@ class Planner:
         if version in self._requests.in_force or version.fetches:
             index.dirty_versions[version] = None
 
+    def _forget_purged(self, copies: list[VersionState]) -> None:
+        in_force = self._requests.in_force
+        if not any(each.holders or each.fetches or each.leased or each in in_force for each in copies):
+            for version in copies:
+                self._bursts.forget(version)
+                self._fleet.thinned.pop(version, None)
+                self._index.dirty_versions.pop(version, None)
+                del self._index.versions[version.name]
+
     def _forget_if_gone(self, host: MachineEntry, now: float) -> None:
         if host.record is None and not (host.held or host.live):
             self._advisor.sent.pop(host, None)
+            self._newcomers.forget(host)
             self._requests.forget(host.bit)
             self.queue.forget_masks()
             self._index.forget(host, now)

@@ -97,6 +97,8 @@ class Custodies:
                     index[version][name] = None
                 else:
                     del index[version][name]
+                    if not index[version]:
+                        del index[version]
         changed = {*old.proved} ^ {*new.proved} | {*old.doubted} ^ {*new.doubted}
         changed |= {version for version, number in new.read.items() if old.read.get(version) != number}
         self._due |= dict.fromkeys(sorted(filter(state.holdable, changed)))

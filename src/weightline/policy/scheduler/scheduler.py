@@ -181,6 +181,8 @@ class Scheduler:
         restored = generation != cache.generation
         cache.committed(generation, revision)
         cache.unloaded.check()
+        if self._guide is None:
+            self._due.clear()  # A term begins with every machine.
         self._drains.committed()
         self._preemptions.committed()
         self._reloads.committed()

@@ -248,7 +248,7 @@ def require_retired(version: Version) -> None:
 def archive_purged(cache: SchedulerCache) -> None:
     """Archives the manifests of versions that were purged while they had copies, or by an older release."""
     files = 0
-    for version in [each for each in cache.state.versions.values() if each.purged]:
+    for version in [each for each in cache.state.current.values() if each.purged]:
         if (files := files + _archive(cache, version)) > MAX_FILES_ARCHIVED_AT_ONCE:
             return
 

@@ -40,6 +40,9 @@ class BurstPrefetcher:
         began_at, earlier = clumps.pop() if joins else (now, 0)
         clumps.append((began_at, earlier + count))
 
+    def forget(self, version: VersionState) -> None:
+        self._clumps.pop(version, None)
+
     def _forecast(self, version: VersionState, now: float) -> float:
         """Starts to expect within the horizon, at the rate of the run of clumps that is least like chance.
 

@@ -28,6 +28,9 @@ class Newcomers:
         if self._histories and self._share:
             self._joined_at[host] = now
 
+    def forget(self, host: MachineEntry) -> None:
+        self._joined_at.pop(host, None)
+
     def advance(self, now: float) -> None:
         if not self._joined_at or 0 <= now - self._passed_at < _PAUSE_S:
             return

@@ -103,7 +103,7 @@ class CopyIndex:
 
     def _bases_of(self, name: str) -> list[tuple[VersionState, int]]:
         ways = self._state.lineage.ways(name)
-        return [(base, way.bytes) for way in ways if (base := self.version(way.base)).at_hand]
+        return [(base, way.bytes) for way in ways if (base := self.versions.get(way.base)) and base.at_hand]
 
     def set_inventory(self, host: MachineEntry, names: tuple[str, ...], now: float) -> None:
         before, host.held = host.held, dict.fromkeys(map(self.version, names))
