@@ -1,6 +1,6 @@
 """A site whose machines, releases and adapters come and go, and a census of all that it keeps meanwhile.
 
-The controllers, their API and the agents' decisions are the product's. Between two rounds the clocks are moved on
+The controllers, their API and the agents' decisions are the product's. After each round the clocks move on
 without the fresh scheduler that a jump would bring, since that would hide what the scheduler leaks.
 """
 
