@@ -138,7 +138,7 @@ class Ageing(SharedNames):
             await self.site.call(lambda api, call=call: call(api, name, calls.ForceQuery(), None))
 
 
-def growth(rounds: int, days: float) -> dict[str, float]:
+def growth(rounds: int, days: float = 1500) -> dict[str, float]:
     """Entries a round, for all that grows in both the second and the last third of the run."""
     looks: list[Counter[str]] = []
     with tempfile.TemporaryDirectory(prefix="weightline-ageing-") as folder:
