@@ -15,7 +15,6 @@ CAPPED = {
     "MOST_PROOFS": ["agent ControllerConnection.proofs"],
     "History": ["catalog EndedStart", "catalog Expiry", "catalog Request", "* StartIndex.*"],
     "_REMEMBERED_REPLICAS": ["* Bindings._deleted_at"],
-    "REMEMBERED_ENDS": ["* *._lately_ended"],
     "the log's capacity": ["* EventLog._events*"],
     "MAX_RELEASES": ["* FaultyMachines._releases"],
     "DETACHES_KEPT": ["* Recovery.*.detached*"],

@@ -68,8 +68,9 @@ class OriginTokens:
         return pass_for(holder, expires_at, _standing_token(path), now) if path else None
 
     def catalog_changed(self, transitions: list[Transition], sites: Mapping[str, Site] = {}) -> None:
-        for _, record in transitions if self._access and self._access.token_file else ():
-            if isinstance(record, Enrolment) and not self._revoked.issuperset(record.revoked):
+        is_own = self._access and self._access.token_file
+        for _, record in transitions:
+            if is_own and isinstance(record, Enrolment) and not self._revoked.issuperset(record.revoked):
                 self._revoked.update(record.revoked)
                 self._latest = max(
                     self._latest, *((record.revoked_at.get(each, 0.0), each) for each in record.revoked)

@@ -37,6 +37,8 @@ def census(root: object, label: str) -> Counter[str]:
         if id(each) in seen:
             continue
         seen.add(id(each))
+        if isinstance(each, deque) and each.maxlen:
+            continue
         if isinstance(each, _COLLECTIONS):
             counts[path] += len(each)
             due.extend((f"{path}[]", one) for one in (each.values() if isinstance(each, dict) else each))
