@@ -6,7 +6,14 @@ import sys
 from fnmatch import fnmatchcase
 
 FOR_EVER = [
-    *("catalog Version", "catalog PurgedManifest", "catalog LastUse", "origin versions", "origin spares"),
+    *(
+        "catalog Version",
+        "catalog PurgedManifest",
+        "catalog LastUse",
+        "origin versions",
+        "origin spares",
+        "origin saved",
+    ),
     *("* CatalogState.versions", "* CatalogState.last_uses", "* CatalogState.tags*", "* Renderer._sizes"),
     *("* Rulings._unrecorded", "* Recovery.*.retired", "* Recovery.*.purged", "* Recovery.*.lapsed"),
 ]
