@@ -3,8 +3,8 @@
     python -m bench.catalog.year [--days 365] [--machines 2000] [--census ROUNDS]
 
 A day replaces 5% of the machines, and brings 288 releases and 27 adapters, which are all purged. The year's
-machines and versions are put in over the controllers' own protocol, with no agents and no bytes. `--census` instead
-plays so many rounds of all three in a simulation, and lists every collection that has grown.
+machines and versions are put in over the controllers' own protocol, with no agents and no bytes.
+`--census` instead plays so many rounds of all three in a simulation, and lists all that has grown.
 """
 
 import argparse
@@ -24,7 +24,6 @@ from pathlib import Path
 
 import psutil
 
-from bench.control_plane.fleet import _manifest
 from tests.support.clusters.local import eventually, write_model
 from tests.support.simulation.ageing import growth
 from weightline.client import WeightlineError
@@ -41,9 +40,18 @@ from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
 from weightline.records.commands import Command, EnrolMachine, ForgetMachines, SaveVersion
 from weightline.records.machines import Enrolment
+from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 
 RELEASES_A_DAY, ADAPTERS_A_DAY, REPLACED_A_DAY = 288, 27, 0.05
-TRIES, IDLE_S = 7, 30
+FILES, TRIES, IDLE_S = 10, 7, 15
+
+
+def manifest_of(version: str) -> Manifest:
+    hashes = (os.urandom(32).hex() for _ in range(FILES))
+    files = (
+        FileEntry(f"model-{n:05}.safetensors", 10**9, each, 2**22, each) for n, each in enumerate(hashes)
+    )
+    return Manifest(MANIFEST_FORMAT, version, tuple(files))
 
 
 class Site:
@@ -85,7 +93,7 @@ class Site:
             asyncio.run(self.send([ForgetMachines(tuple(names[first : first + 2000]))]))
         versions = [f"chat:old-{number}" for number in range(days * RELEASES_A_DAY)]
         versions += [f"adapter-{number}:1" for number in range(days * ADAPTERS_A_DAY)]
-        saves = (SaveVersion(_manifest(name, 10**10), 1, 0, purged=True, retired=True) for name in versions)
+        saves = (SaveVersion(manifest_of(name), 1, 0, purged=True, retired=True) for name in versions)
         asyncio.run(self.send(saves))
 
     def cpu_s(self) -> float:
