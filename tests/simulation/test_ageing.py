@@ -1,4 +1,4 @@
-"""Nothing grows with the machines, releases and adapters that have gone, but for what the manual says stays."""
+"""Nothing grows with the machines, releases and adapters that have gone, but for their names."""
 
 import json
 import subprocess
