@@ -122,6 +122,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | Entry | Subject | Superseded |
 |---|---|---|
 | [single-writer](single-writer.md) | The fence, whole-state messages and request keys | |
+| [ageing](ageing.md) | A year of replacements: packed revocations, supplements to the lasting facts, and a census of leaks | |
+| [errands](errands.md) | Recording what machines are told to fetch, so that `forget` checks only that | |
 | [safe-rejoin](safe-rejoin.md) | A catalog replica whose disk may be old | Partly, by [reopening](reopening.md) |
 | [reopening](reopening.md) | Resuming a quorum after a restart of all, and the default etcd | |
 | [catalog-failover](catalog-failover.md) | Not waiting on a dead etcd leader | |
