@@ -180,10 +180,8 @@ class AgentState:
         if lists != self._sent_versions:
             self._sent_versions = lists
             self._sequence += 1
-            told, advice = (
-                {*self.holdings.versions(frozenset(Phase)), *self.store.usage.copies},
-                self._guidance,
-            )
+            told = {*self.holdings.versions(frozenset(Phase)), *self.store.usage.copies}
+            advice = self._guidance
             coming = tuple(sorted(told.difference(versions).union(advice.wants.fetch)))
             news.append(
                 Inventory(
