@@ -278,7 +278,9 @@ class Agent:
             case actions.CancelInspection():
                 self._storage.cancel_inspection(action.job)
             case actions.PrepareServer(start=start):
-                self._servers.prepare(start, soon=bool(self._state.store.listed(start.spec.copy)))
+                manifest = self._state.manifest_of(start.spec.copy)
+                fetch_s = self._transfers.context.inbound.least_s(manifest.bytes if manifest else 0)
+                self._servers.prepare(start, bool(self._state.store.listed(start.spec.copy)), fetch_s)
             case actions.RecordPin():
                 self._servers.record_pin(action.start)
             case actions.PrepareLaunch():

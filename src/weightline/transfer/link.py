@@ -76,6 +76,10 @@ class Inbound(Direction):
         self._sustained_bytes_per_s = 0.0
         self._peak = -math.inf, 0.0
 
+    def least_s(self, size: int) -> float:
+        """How long the link needs for so many bytes, or 0 if its rate is not configured."""
+        return size / (self._configured_bytes_per_s or math.inf)
+
     def run_bytes(self, bytes_per_s: float) -> int:
         """How much a stripe of that rate should take at a time."""
         readers = max(len(self.readers), 1)

@@ -1,6 +1,5 @@
 """Reading a stripe from another agent."""
 
-import math
 import threading
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -53,7 +52,7 @@ class PeerSource:
         self._stripe = stripe
         self._context = context
         self._run_bytes = self._chunk_bytes = 0
-        least_s = sum(copy.stripes.lacking_bytes) / (context.config.link_bytes_per_s or math.inf)
+        least_s = context.inbound.least_s(sum(copy.stripes.lacking_bytes))
         self._slow_run_s = min(max(least_s / RUNS_IN_FETCH, SLOW_RUN_S), LONGEST_RUN_S)
         self._connect = partial(PeerConnection, context, peer, copy.version, timeout_s, cancelled)
         self._width = 1

@@ -15,7 +15,10 @@ from weightline.agent.launcher.pin_book import Entry, PinBook
 from weightline.records.starts import Start
 
 PREPARE_AFTER_S = (0.5, 2.5)
-"""How long after a fetch has begun its keeper is started, so as not to slow that beginning."""
+"""How long after a fetch has begun its keeper is started, so as not to slow that beginning.
+
+It may wait for half of a longer fetch, since agents that share a host would start theirs all together.
+"""
 MAX_SPARE_KEEPERS = 8
 
 
@@ -32,10 +35,10 @@ class PinRecords:
         self._pins_before: dict[str, tuple[Start, Keeper]] = {}
         """Those that earlier agents left with a keeper of their own."""
 
-    def prepare(self, start: Start, soon: bool) -> None:
+    def prepare(self, start: Start, soon: bool, fetch_s: float = 0.0) -> None:
         """Starts the keeper now, so that its own start-up overlaps the fetch or the re-read."""
         if self._may_have_spare(start):
-            delay_s = 0 if soon else random.uniform(*PREPARE_AFTER_S)
+            delay_s = 0 if soon else random.uniform(PREPARE_AFTER_S[0], max(PREPARE_AFTER_S[1], fetch_s / 2))
             self._spares[start.name] = asyncio.get_running_loop().call_later(
                 delay_s, self._prepare, start.name
             )

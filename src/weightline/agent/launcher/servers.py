@@ -170,8 +170,8 @@ class Servers:
         self._has_booted = True
         self._tasks.create_task(self._caches.review(trim=True))
 
-    def prepare(self, start: Start, soon: bool) -> None:
-        self._pins.prepare(start, soon)
+    def prepare(self, start: Start, soon: bool, fetch_s: float = 0.0) -> None:
+        self._pins.prepare(start, soon, fetch_s)
 
     def record_pin(self, start: Start) -> None:
         self._pins.record(start)

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import logging
 import os
+import random
 import stat
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -42,7 +43,7 @@ LEAST_BACKLOG_BYTES = 8 * 1024 * 1024
 """The write-back has this much in flight on any disk, so less does not show that it is behind."""
 MIN_ALLOCATED_BYTES = 8 * 1024 * 1024
 START_MAPPER_AFTER_S = 0.2
-"""The first bytes of a fetch come before it."""
+"""The first bytes of a fetch come before it. Like a keeper, it may wait for half of a long one."""
 
 T = TypeVar("T")
 
@@ -136,8 +137,13 @@ class Filling:
         fetch = self._begin_transfer()
         self._begin_reading_back(self._checks)
         if self._mapped:
-            start = self._residency.start_mapper
-            asyncio.get_running_loop().call_later(START_MAPPER_AFTER_S, try_to_start, "memory", start)
+            fetch_s = (
+                0.0 if self.order.recipe else self._transfers.context.inbound.least_s(self._wanted_bytes)
+            )
+            delay_s = max(START_MAPPER_AFTER_S, random.uniform(0, fetch_s / 2))
+            asyncio.get_running_loop().call_later(
+                delay_s, try_to_start, "memory", self._residency.start_mapper
+            )
         chunk_lists = await fetch.wait()
         if self.head_start:
             await self.head_start.wait()

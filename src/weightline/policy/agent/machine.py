@@ -438,7 +438,7 @@ class AgentState:
             copy.used_at = now
         is_waiting = Phase.WAITING
         queued = [hold for hold in everyone if hold.phase is is_waiting]
-        line.admit(queued, len(everyone), self._manifest_of, now)
+        line.admit(queued, len(everyone), self.manifest_of, now)
         admitted = [hold for hold in queued if hold.admitted_at < inf]
         has_line = any(hold.is_in_line for hold in queued)
         self.only_a_line_waits = has_line and all(hold.admitted_at > -inf for hold in holds)
@@ -558,7 +558,7 @@ class AgentState:
     def _with_manifests(self, pins: Iterable[Pin]) -> list[Pin]:
         return [pin for pin in pins if all(version in self._manifests for version in pin.versions)]
 
-    def _manifest_of(self, version: str) -> Manifest | None:
+    def manifest_of(self, version: str) -> Manifest | None:
         return self._manifests[version][0] if version in self._manifests else None
 
     def _manifests_of(self, versions: Iterable[str]) -> dict[str, Manifest]:
