@@ -117,6 +117,32 @@ The small workloads ran side by side on quiet cores, after those changes.
 Nine further runs of the deep disks gave no figure, since filling four such fleets at once outlasted their time limit.
 One run of `release-stream` on a busy host brought 17 MB into each site for thirty releases of 40 MB, counting control traffic. No update waited over 4.1 s.
 
+Later the standard burst took turns with 0.8.0 on quiet cores, with seeds 9410 to 9412: **1.21, 1.18 and 1.18** floors beside 1.31, 1.18 and 1.25, with the agents on 12 cores against 20.
+About 0.7 s passed before the fetch, the link was idle for 0.8 s, the disk and the pin took 0.5 s, and the server 1.1 s.
+
+## A thousand replicas on one host
+
+`thousand` took 2.09 floors in 0.8.0. This is one run with [longer runs and shared steps](fewer-wake-ups.md#a-second-round), and with `perf` sampling all cores 29 times a second. It took **1.68** floors of 40 s.
+
+| | Seconds | What the host did |
+|---|---|---|
+| Before the fetch | 3.4 | Each agent has about 200 ms of work to do once: evictions, looks at the origin, handshakes, and starting its keeper and mapper |
+| The link is idle | 11.1 | That work gets only the cores that fetching leaves, so it lasts about 15 s. 859 times a machine left a source that had not begun, and 565 times one connected to a controller again |
+| The disk and the pin | 2.5 | |
+| The server | 7.5 | Up to half of the cores were idle |
+
+**The launches queue in the kernel.** `pivot_root` looks at every thread of the host, in `chroot_fs_refs`, and the host had 20,000. During the launches that function had 2% of all samples, or most of one core,
+and waits for the lock on mounts and for the list of tasks had 6%. With some 2,000 threads, as on a machine of its own, it takes about 1 ms.
+From these samples we conclude that it keeps other mounts waiting, so that the time of a burst's launches grows as the square of the machines on one host. We did not run a burst without it.
+
+| Way round it | Why it was not built |
+|---|---|
+| Moving the new root over the old one, with `chroot` | The machine's mounts would stay in the server's namespace |
+| A waiting keeper pivots into an empty root ahead, and the server enters that | It reorders the confinement, in two kinds of namespace, for a gain that only a lab would see: perhaps 0.04 floors of the standard burst, and 0.15 here |
+
+Two wrong turns: we first suspected the host's memory, but 23 GB were always free. And a run under `perf record` without `-a` took 2.40 floors, and in the standard burst showed only a third of the agents' time,
+probably because every thread then has a counter for each of the 32 cores.
+
 ## What stands in the way
 
 **The standard burst** misses 1.1 floors, which is 23.6 s, by 1.9 s. What is left is the cost of running 330 machines on 32 cores, as a profile of the whole run shows.
@@ -129,7 +155,7 @@ One run of `release-stream` on a busy host brought 17 MB into each site for thir
 | From the last byte to the last ready server | 2.3 | 40 core-seconds, or 130 ms a machine |
 
 The 300 servers alone, started by a bare loop on files in memory, take 1.0 s and 28 core-seconds. So this host's bound is about 21.5 + 0.3 + 1.0 s, or **1.06 floors with agents that cost nothing**,
-and 1.12 if the present work were spread perfectly over all cores. During the launches only 11 to 22 cores were busy, and the kernel's top entries were waits for a lock. We suspect the one lock on mounts, but have not shown that.
+and 1.12 if the present work were spread perfectly over all cores. During the launches only 11 to 22 cores were busy, and the kernel's top entries were waits for a lock. That is probably [`pivot_root`](#a-thousand-replicas-on-one-host) too.
 A machine of its own pays only the 220 ms, which would make about 1.03 floors.
 
 **`sole-victims` with one store** takes 5.4 to 5.5 floors, against 4.7 in 0.8.0. We had put its bound at 4.25, which was wrong. The origin needs 4.0 floors to hash the sixteen victims, and the machine whose victim is last
