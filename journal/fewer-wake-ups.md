@@ -50,6 +50,32 @@ A fast relay is no slower. `bench.transfer.relay --gib 2 --cores 2` gave 2.02, 2
 | Starting each chunk's write-back in the native thread | The lab's slow disk would not see those calls, so the benchmark would flatter it |
 | A timer that the announcing thread sets, so that a sender wakes once and not twice | All sleeping and waking is 1.8 ms a second |
 
+## A second round
+
+Python still took half of a slow fetch, and more on the 1.25 MB/s of `thousand`, whose chunks cost little. These are milliseconds a second for each of 30 agents there, from `perf`, one run each on a busy host.
+
+| Thread | Before | After | The change |
+|---|---|---|---|
+| The stripes' Python | 4.5 | 2.9 | On a capped link a run lasts a hundredth of the fetch, between 0.2 and 0.4 s |
+| Sending | 2.8 | 2.2 | The same, since requests are fewer |
+| Write-back | 2.4 | 1.4 | The same, and a slow disk's thread waits for its next run itself |
+| The event loop | 5.2 | 3.6 | That, and the events of one turn of the loop share a step. A file's room is worked out once |
+| Receiving | 2.2 | 2.2 | None |
+
+The standard burst keeps its runs of 0.2 s, since its disk would end later by as much as they grew. A long fetch may notice a silent source up to half a second later.
+A fetch's first 1.5 s cost the event loop 60 ms before and after, although under a profiler its steps went from 40 to 12 (the first count is of the standard burst).
+The keeper and the mapper, which take 34 ms to start, now do so at any time in the first half of a long fetch.
+
+Twelve machines ran side by side with twelve of 0.8.0. Each cell is the median agent's milliseconds a second in mid-fetch, for two seeds.
+
+| | 0.8.0 | Now | Less by |
+|---|---|---|---|
+| `standard-burst` | 39.0, 39.0 | 25.0, 21.0 | 36%, 46% |
+| `thousand` | 24.9, 28.6 | 15.2, 15.7 | 39%, 45% |
+
+So a half is still **missed**. The fleets of 0.8.0 took 1.8 to 2.6 floors and ours 1.15 to 1.4, so its agents may have waited for part of that time.
+What is left is flat: the event loop takes two to four steps a second, and half of a relay's time in the standard burst is the bytes' own.
+
 ## The first warm start
 
 It took 0.65 s in 0.8.0 and 0.12 s in 0.7.0. We first guessed at the locking of small pages, and then at the 4,000 splices for 4 GB. But the first lock of 1 GiB took 0.33 s, and later ones 0.08 to 0.11 s.

@@ -121,3 +121,6 @@ On 32 quiet cores, 300 versions took 9.6 to 12.0 s, with 8.6 to 11.2 s of the ag
 
 So up to 1,500 nothing grows as the square any more. In that profile, steps held the interpreter lock for 35% of the samples, reports for 8% and threads for 32%, and no single line of ours for over 4%.
 Half of the agent's time goes when it has one core, which points to handing that lock between cores. Confining the agent is no cure, since its servers and hashers would inherit that, and a large fetch needs the cores. What remains is one thread that takes many tiny copies from the request to the pin. It was not built, and both targets are **missed**.
+
+It is no regression: the 5 to 8 s that we had recorded for 0.8.0 were on four cores, and on the same 32 cores the two releases are alike. A trace of 100 versions showed about 300 system calls for each, besides 1,300 calls of `futex`.
+In a later profile of 600, steps and reports held the lock for 38% of the samples, threads for 26% and the origin's loop for 10%, and again nothing small stood out.
