@@ -103,7 +103,7 @@ def _serving(folder: Path, ports: dict[str, int]) -> Iterator[S3Server]:
     ]
     (folder / "s3.json").write_text(json.dumps({"identities": identities}))
     command = [
-        *(weed_program(), "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"),
+        *(weed_program(), "-logtostderr", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"),
         *(
             "-master.telemetry=false",
             "-master.peers=none",
@@ -125,3 +125,5 @@ def _serving(folder: Path, ports: dict[str, int]) -> Iterator[S3Server]:
             yield server
         finally:
             weed.kill()
+            for flag, port in ports.items():  # It puts these into /tmp, whatever it is told.
+                Path(f"/tmp/seaweedfs{flag.partition('.')[0]}-grpc-{port}.sock").unlink(missing_ok=True)
