@@ -39,6 +39,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [releases-in-memory](releases-in-memory.md) | Sparing the drives: where such copies lie, and what they lease | |
 | [retention](retention.md) | A standing rule for older tags, their order, and last uses | |
 | [bytes-between-sites](bytes-between-sites.md) | Gateways, many connections under one stream, and trees among uneven sites | |
+| [trees-among-sites](trees-among-sites.md) | A hundred sites: the bound, shallow trees, late and uneven sites, rates, and turns at the origin | |
 | [holding-back](holding-back.md) | Letting a machine empty for a large replica | Its whole machines, by one-queue |
 | [one-queue](one-queue.md) | Reserving GPUs in turn, booking groups whole, and preemption | |
 | [standby-shares](standby-shares.md) | How standbys give way, and how idle GPUs are shared among them | |
@@ -477,6 +478,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [failed_publish_takes_its_name](bugs/failed_publish_takes_its_name.md) | A failed publish left its name both taken and unknown |
 | [failing_group_hoards_idle_gpus](bugs/failing_group_hoards_idle_gpus.md) | A group that never started kept idle GPUs from a higher priority |
 | [failure_in_attachments_stops_every_leader](bugs/failure_in_attachments_stops_every_leader.md) | A failure in attachments, custody or guidance would stop each leader |
+| [fast_site_that_comes_late_stays_under_slow_ones](bugs/fast_site_that_comes_late_stays_under_slow_ones.md) | A fast site that came late stayed under slow ones |
 | [fatal_adapter_ends_two_servers_at_once](bugs/fatal_adapter_ends_two_servers_at_once.md) | An adapter that crashed a server in its hook went to the next with no pause |
 | [fetch_never_tries_a_reachable_holder](bugs/fetch_never_tries_a_reachable_holder.md) | A fetch never tried the one holder that it could reach |
 | [fewer_replicas_close_the_catalog_at_the_next_update](bugs/fewer_replicas_close_the_catalog_at_the_next_update.md) | The chart took fewer controllers, and the next update closed the catalog |
@@ -527,6 +529,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [gate_write_lands_late](bugs/gate_write_lands_late.md) | A write that the gate controller had given up could undo a later one |
 | [gateway_404_flags_files_in_place](bugs/gateway_404_flags_files_in_place.md) | A gateway's 404 made an object in place count as lost |
 | [gateways_404_is_called_a_loss](bugs/gateways_404_is_called_a_loss.md) | A gateway's own 404 was called a loss |
+| [gateways_upload_is_booked_twice](bugs/gateways_upload_is_booked_twice.md) | A gateway's upload was booked twice |
 | [given_up_forget_lands_late](bugs/given_up_forget_lands_late.md) | A forget that had timed out still landed, and a slow clock refused another |
 | [given_up_start_undoes_a_stop](bugs/given_up_start_undoes_a_stop.md) | A start that was given up undid a later stop |
 | [given_up_stop_lands_late](bugs/given_up_stop_lands_late.md) | A stop that was given up still stopped its server |
@@ -635,6 +638,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [late_member_is_listed_without_the_adapter](bugs/late_member_is_listed_without_the_adapter.md) | A group was listed with an adapter that a late member never got |
 | [late_namesake_gets_the_deleted_ones_adapter](bugs/late_namesake_gets_the_deleted_ones_adapter.md) | A deployment whose machine reported late loaded its deleted namesake's adapter |
 | [late_origin_brings_no_cordons](bugs/late_origin_brings_no_cordons.md) | A restore while the origin was away lost the cordons, and cut a deleted deployment's drain short |
+| [late_spare_replaces_a_sites_entrance](bugs/late_spare_replaces_a_sites_entrance.md) | A late spare replaced its site's entrance |
 | [later_machines_empty_the_endpoints](bugs/later_machines_empty_the_endpoints.md) | In a new cluster, `endpoints` said 404 for a deployment on machines that enrolled after the backup |
 | [launch_on_copy_known_to_be_damaged](bugs/launch_on_copy_known_to_be_damaged.md) | A server was launched on a copy that was known to be damaged |
 | [lead_goes_to_a_paused_etcd](bugs/lead_goes_to_a_paused_etcd.md) | etcd's lead was offered to a paused member again and again |
@@ -1059,6 +1063,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [site_evicts_on_unread_custodians](bugs/site_evicts_on_unread_custodians.md) | A site evicted the only sound copy on the word of three unread custodians |
 | [site_is_removed_unheard](bugs/site_is_removed_unheard.md) | `site remove` lost what only that site knew |
 | [site_takeover_lets_retain_purge](bugs/site_takeover_lets_retain_purge.md) | A site's takeover let `retain` purge what it kept and served |
+| [sites_share_the_origin_whatever_their_priorities](bugs/sites_share_the_origin_whatever_their_priorities.md) | Sites shared the origin evenly, whatever their priorities |
 | [skipped_commit_hides_behind_an_alarm](bugs/skipped_commit_hides_behind_an_alarm.md) | A skipped commit went unnoticed beside a full quota or a staged commit |
 | [slice_with_status_200_is_blamed_on_the_source](bugs/slice_with_status_200_is_blamed_on_the_source.md) | A slice with the status 200 was blamed on a changed file |
 | [slow_bucket_holds_up_every_verify](bugs/slow_bucket_holds_up_every_verify.md) | A slow bucket held up `verify` of every other version |
@@ -1095,6 +1100,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [source_variables_break_the_origin](bugs/source_variables_break_the_origin.md) | The variables for a source also applied to the origin |
 | [spares_took_a_bursts_marks_away](bugs/spares_took_a_bursts_marks_away.md) | A burst's spare receivers took its marks away |
 | [spent_body_key_gives_up_nothing](bugs/spent_body_key_gives_up_nothing.md) | A deployment's write whose own key is spent gives up no other call |
+| [spent_head_start_holds_up_other_sites](bugs/spent_head_start_holds_up_other_sites.md) | A spent head start held up other sites |
 | [split_catalog_drops_later_writes](bugs/split_catalog_drops_later_writes.md) | Controllers that `accept-loss` left out went on acknowledging writes |
 | [split_ggufs_complete_each_other](bugs/split_ggufs_complete_each_other.md) | A part of one split GGUF stood in for that of another |
 | [spot_drain_leaves_a_last_delta](bugs/spot_drain_leaves_a_last_delta.md) | A spot drain left behind a version that was there as a base and a delta |
