@@ -2,7 +2,7 @@
 
     python -m bench.simulated.site_trees --sites 8 24 100 --trickle 0 0.1 1 --uneven 1 4 --seeds 1 2 3
 
-`--scale 1000` multiplies the model, the disks and all rates, and leaves the round trips as they are.
+The fastest site's floor is 16 s. `--scale` multiplies all sizes and rates, and `--longer` only the sizes.
 """
 
 import argparse
@@ -20,14 +20,14 @@ from weightline.lab.workloads.named import RECIPES
 from weightline.policy.sites.trees import SiteTrees
 
 
-def play(sites: int, trickle: float, uneven: float, scale: float, seed: int) -> str:
+def play(sites: int, trickle: float, uneven: float, scale: float, longer: float, seed: int) -> str:
     usual = RECIPES["hundred-sites"]
     slowest = scale * usual.wan_bytes_per_s[0]
     recipe = replace(
         usual,
         sites=sites,
         machines=usual.machines * sites // usual.sites,
-        model_bytes=int(scale * uneven * usual.model_bytes),
+        model_bytes=int(longer * scale * uneven * usual.model_bytes),
         link_bytes_per_s=scale * uneven * usual.link_bytes_per_s,
         wan_bytes_per_s=(slowest, uneven * slowest),
         trickle_floors=trickle,
@@ -45,7 +45,7 @@ def play(sites: int, trickle: float, uneven: float, scale: float, seed: int) -> 
     floors = [each.wait_p99_s / each.floor_s for each in summary.labels.values()]
     copies = summary.origin_bytes / recipe.model_bytes
     return (
-        f"{sites:5}{trickle:9}{uneven:8}{scale:7}{seed:6}"
+        f"{sites:5}{trickle:9}{uneven:8}{scale:7}{longer:8}{seed:6}"
         f"{max(deepest):6}{copies:8.2f}{median(floors):8.2f}{max(floors):7.2f}"
     )
 
@@ -57,11 +57,14 @@ def main() -> None:
     add("--trickle", type=float, nargs="+", default=[0, 0.5], help="floors over which the requests come")
     add("--uneven", type=float, nargs="+", default=[1], help="the fastest site's rate over the slowest's")
     add("--scale", type=float, nargs="+", default=[1])
+    add("--longer", type=float, nargs="+", default=[1])
     add("--seeds", type=int, nargs="+", default=[1, 2, 3])
     add("--jobs", type=int, default=4)
     options = parser.parse_args()
-    shapes = product(options.sites, options.trickle, options.uneven, options.scale, options.seeds)
-    print("sites  trickle  uneven  scale  seed  hops  origin  median  worst")
+    shapes = product(
+        options.sites, options.trickle, options.uneven, options.scale, options.longer, options.seeds
+    )
+    print("sites  trickle  uneven  scale  longer  seed  hops  origin  median  worst")
     with ProcessPoolExecutor(options.jobs) as pool:
         for line in pool.map(play, *zip(*shapes, strict=True)):
             print(line, flush=True)

@@ -7,6 +7,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Mapping
 from dataclasses import dataclass, field
+from statistics import fmean
 from zlib import crc32
 
 from msgspec.structs import replace
@@ -139,7 +140,7 @@ class Wan(Origin):
         wanted = [(network.site, stream) for network in self.networks for stream in _streams(network)]
         self._entries = {key: self._entries.get(key) or self._enter(*key) for key in wanted}
         for key in [key for key in before if key not in self._entries]:
-            if all(stripe.done > _WHOLE_SHARE * before[key].stripe_bytes for stripe in before[key].stripes):
+            if fmean(stripe.done for stripe in before[key].stripes) > _WHOLE_SHARE * before[key].stripe_bytes:
                 self._arrived_at[key] = now
         begun = any(self._planned_at < entry.planned_at <= now for entry in self._entries.values())
         has_news = begun or self._awaits_plan or before.keys() - self._entries.keys()
