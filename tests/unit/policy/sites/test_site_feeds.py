@@ -111,6 +111,17 @@ def test_a_site_is_in_no_tree_of_a_version_that_waits_its_turn() -> None:
     assert list(entrances.needs()) == [VERSION.name]
 
 
+def test_a_site_hears_from_its_plan_whether_it_feeds_others() -> None:
+    trees, entrances = SiteTrees(4), Entrances()
+    entrances.neighbours = Neighbours("paris")
+    entrances.observe(VERSION, [None], False, Counter(), 0.0)
+    for site, feeds_others in (("paris", False), ("oslo", True)):
+        trees.hear(site, need_of(site), 0.0)
+        trees.plan({}, 0.0)
+        entrances.take({VERSION.name: trees.feeds["paris"]})
+        assert entrances.feeds_others(VERSION.name) == feeds_others
+
+
 def test_a_lone_cluster_has_no_entrance() -> None:
     assert not Entrances().concerns(VERSION.name, is_held=False)
 
