@@ -64,7 +64,7 @@ Python still took half of a slow fetch, and more on the 1.25 MB/s of `thousand`,
 
 The standard burst keeps its runs of 0.2 s, since its disk would end later by as much as they grew. A long fetch may notice a silent source up to half a second later.
 A fetch's first 1.5 s cost the event loop 60 ms before and after, although under a profiler its steps went from 40 to 12 (the first count is of the standard burst).
-The keeper and the mapper, which take 34 ms to start, now do so at any time in the first half of a long fetch.
+The keeper and the mapper, which take 34 ms to start, now do so at any time in the first half of a long fetch. That left 4 ms of it in the first 1.5 s, in one run of 16 machines. No full fleet has run with this.
 
 Twelve machines ran side by side with twelve of 0.8.0. Each cell is the median agent's milliseconds a second in mid-fetch, for two seeds.
 
