@@ -42,3 +42,19 @@ With no seal, the restore reads everything as before.
 A lone cluster does not use the notes. The claims that it has to read are its own anyway, and it cannot import a version whose note is lost, as a site does.
 
 Listing `versions/` alone would also have shown the notes, with no new object. That is still 140 pages, or 11 s at 80 ms.
+
+## Results
+
+Single runs on four cores of a busy host. The rows with sites are from `publishing.names --files 2`, with 70,000 names and round trips of 80 ms.
+
+| Case | 0.8.0 | Now |
+|---|---|---|
+| A purge in a lone cluster with 32,000 versions and 1.2 million objects | 42 processor seconds | 0.25 s |
+| The same while the index is still being written, as just after an upgrade | | 10.6 s, of which 5 are the controller's |
+| A purge among four sites | | 3.2 s, which is 40 round trips, and the same with no names |
+| A small site's restore among four; among 24 | 796 s | 5.4 s; 7.8 s |
+
+In the first row the other versions had no entries, which a purge does not read anyway. No gain was measured for these, beyond the counts of keys in their tests:
+the look for what shares a purged copy's files, the look for many files one by one, and the own origin's search of its folder in the background.
+
+While a site is away, each controller's first purge still reads the claims of all versions that it has not imported. A lost claim shows in no other way.

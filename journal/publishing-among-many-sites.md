@@ -44,7 +44,22 @@ An earlier run had 62 of 64 publishes fail among 24 sites. That did not recur he
 The target of 50 was not shown. With no round trips, four sites reach about 60 a second. With them, the controller that is asked
 takes 25 to 35 ms for each publish, spread thinly over 24 requests to the origin, seven calls to each other site and three commits.
 Nearly half of those come from looking for the name twice, once before the upload and once before the save. Both looks guard
-a name whose records are lost, so they stay.
+a name whose records are lost, so they stayed at first.
 
 Nothing queues saves. If more come than the controllers' cores can do within 4 s, some get 503 and must be repeated. On four cores that
 was 128 at once spread over four sites, or 64 over 23.
+
+## A second attempt
+
+No process was full at 28 a second. The lab had stopped widening, because waits for the register made a publish 1.5 times as slow as a lone one.
+
+| Change | Gain by itself, on four busy cores |
+|---|---|
+| A save skips its look if the publisher's own look, at the same controller within 10 s, showed the name free | A lone publish takes 1.47 s instead of 1.83. The rate went only from 28 to between 29 and 31 |
+| The lab widens three times as fast, and until calls take twice as long | 38 a second, and 46 on a calmer host beside 70,000 names |
+
+The second look could go after all, since a rival can come after any look and only the claim and the vote keep it apart.
+
+On 32 quiet but slower cores, 64 publishes at once among 24 sites with 70,000 names never failed in nine rounds. Their p99 was 8.0 to 9.4 s in each run's first round, and 4.6 to 7.6 s
+later. So both targets, 50 a second and 5 s, are missed. The own origin is the suspect: it is one Python process, and spent 3 to 8 processor seconds on each round.
+Racing writers of the register's 16 shelves probably cause much of that, which was not profiled.
