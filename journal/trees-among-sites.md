@@ -40,6 +40,8 @@ Simulated on empty disks, each row on top of the last.
 
 So most of the first figure was the simulator's fault, and the product's gain is mainly for requests that trickle in. The simulator now also charges the import, and no longer takes a site that had just finished for one that had left.
 
+With the measured hop, keeping batches apart gains no time by itself: 1.27 to 1.33 with it, and 1.30 to 1.34 without, for requests over 8 and 16 s. It stays because the trees are a third shallower, 14 hops against 21.
+
 Keeping strictly to regions cost one to three hops. Without it, 12 copies cross between four regions instead of 3.
 
 **Full disks** then took 2.1 to 2.5. A site of two machines holds mostly last copies, and the origin needs 20 s to hash the fleet's 20 old versions. A custodian in another site could already vouch in place of a download.
