@@ -2,17 +2,18 @@
 
 ## The problem
 A model that enrolled and forgot 36,500 machines, which is a year of a site of 2,000, found that a retirement took 4.4 s instead of 0.2 s, and that a new
-agent was sent 5.5 MB. Each change made every controller download, merge and upload its whole list of lasting facts. Forgotten enrolments stayed for ever.
+agent was sent 5.5 MB. Its made-up credentials were twice as long as real ones, for which that comes to 3.2 MB. Such credentials are not packed, so
+that script still shows 5.5 MB. Each change made every controller download, merge and upload its whole list of lasting facts. Forgotten enrolments stayed for ever.
 
 ## Shorter certificates, or shorter lists
 The plan was to let certificates and tokens for the origin last a month, so that agents need only recent revocations.
 
 | Option | Sent to a new agent | Cost |
 |---|---|---|
-| As it was | 5.5 MB | |
-| Certificates of a month (worked out, not built) | 0.6 MB for 40 days | A clock that is wrong by a month, or a catalog that is away as long, stops all transfers. Each revocation must know whether its machine ever had a long certificate, and the origin needs a second kind of token. For a year after the upgrade little is gained |
+| As it was | 3.2 MB, worked out | |
+| Certificates of a month (worked out, not built) | 0.35 MB for 40 days | A clock that is wrong by a month, or a catalog that is away as long, stops all transfers. Each revocation must know whether its machine ever had a long certificate, and the origin needs a second kind of token. For a year after the upgrade little is gained |
 | Eight bytes of each credential, with no names (not built) | 0.3 MB | A restored catalog needs the names, and a short prefix can be made to collide |
-| **The signed list alone, packed** | Under 1 MB with random names | Chosen. No expiry changes, so no clock or outage is worse than before |
+| **The signed list alone, packed** | 955 kB with random names | Chosen. No expiry changes, so no clock or outage is worse than before |
 
 The list was sent as text, and again with the names in its proof. Now the agent reads the credentials out of the proof, which has 16 bytes for each and the
 compressed names. Short certificates would not have ended the need to remember a credential either: a machine that was away renews by its key alone, so
@@ -32,6 +33,11 @@ so a wrong clock takes few. Controllers refuse a lapsed credential even if its c
 
 Each controller listed all of the origin's revocations every minute, and the leader did so for each mirror every few seconds. An origin that was put back lacks
 the latest, so a controller now looks for that one, and compares the whole list daily.
+
+With 36,500 forgotten machines a retirement now takes 15 ms, beside 22 ms in the same cluster when it was new. With 115,000 purged versions too it takes
+91 ms. That was not profiled, but each retirement copies and compares the set of retired names, each publish goes through all tags of its name for the
+latest, and each purge has `OtherVersions` note all purged names again. A run that showed 1.6 idle cores was a false alarm: the controllers were still
+looking up the files of the purges that had been loaded at once.
 
 ## What else grew
 `tests/support/simulation/ageing.py` replaces a machine, rolls out a release and attaches an adapter in each round, and counts every collection that it can

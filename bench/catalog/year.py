@@ -43,6 +43,7 @@ from weightline.records.machines import Enrolment
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 
 RELEASES_A_DAY, ADAPTERS_A_DAY, REPLACED_A_DAY = 288, 27, 0.05
+BUSY_CORES = 0.5
 FILES, TRIES, IDLE_S = 10, 7, 15
 
 
@@ -115,7 +116,10 @@ class Site:
 
     def measure(self, label: str) -> None:
         client, seconds = self.client, dict[str, list[float]]()
-        idle = min(self.idle_cores() for _ in range(2))
+        # After so many purges at once, controllers take minutes to look up who shares their files.
+        for _ in range(40):
+            if (idle := self.idle_cores()) < BUSY_CORES:
+                break
 
         def timed(what: str, call: Callable[[], object]) -> None:
             began = time.monotonic()
