@@ -480,10 +480,10 @@ class SharedNames:
         return [name for name in self.fleet.sites if name != GUEST and name not in self.removed]
 
     def _upload(self, path: str, content: bytes) -> FileView:
-        """As a publisher does, it counts on a copy that is there."""
+        """As a publisher does, it counts on a copy that is there, and that it has read."""
         hashed, objects = sha256(content).hexdigest(), self.store.objects
         there = layout.copies_in({key: len(value) for key, value in objects.items()}).get(hashed, ())
-        if all(copy.unfit for copy in there):
+        if all(copy.unfit or objects[copy.key] != content for copy in there):
             chunks = hash_chunks(content, 1 << 20).hex()
             copy = layout.StoredCopy(
                 hashed, layout.Kind.INLINE, layout.new_id(), len(content), 1 << 20, chunks
