@@ -16,6 +16,7 @@ Each site has **rounds** in every store. A round begins with one object that lis
 | A bar with no ruling ends with its round, which is cut short for that | Like a consent, it blocks a site for at most half a minute if its maker dies |
 | A site that cannot reach the origin marks in a mirror. With no store, a site that has the version **lends** its mark, and commits that | The purger needs every store. A lender that is present names its borrowers, and one that is away blocks by its own mark |
 | A restored site voids every other site's round before its own first one, and a round names the stores and the removed sites | Those events lose loans or marks. A site with no valid round counts as having everything |
+| Each site leaves a **pulse** in each store, and voids every round there if its last one is gone. The purger looks for all present sites' pulses | A store that is set back has lost marks and bars, and nothing in it shows that |
 | A catalog that is restored from before its latest round starts nothing until it has read the bars | Its backup may show a mark that has ended since |
 | The purger reads the names that sites have claimed at the origin, and a new site reads all rulings there | An absent site may admit a new one, and cannot tell it of what it has missed |
 | A rule reads the absent sites' lists of lasting facts | They may have withdrawn the rule, or retired the newest tag, behind the cut |
@@ -65,4 +66,4 @@ Of 20 sites that were 80 ms apart, 5 were killed. One of those had started a tag
 - Each site's leader lists two small folders in each store every 15 s.
 - The site that saved a version always counts as having it.
 - After a restore or a removal, the sites that are away block everything until they are back.
-- An origin with no mirror that is set back within a round loses marks unnoticed, since nothing else has seen them. If it goes back beyond any present site's round, that site voids all rounds.
+- A store that is set back is noticed within [a bound](bugs/set_back_store_loses_marks.md). That costs each site a write, a listing and a delete in each store, and a commit, every 15 s.

@@ -86,3 +86,17 @@ A model that wrote none of these changes checked each against its promise.
 | `commit_checker.check_group`, as it now stands | Any reprieve counts on a machine that an operator gave up | It holds. Each survivor must still have a time to stop, and the group must be out of the endpoints. `test_returns` tells heard members from silent ones |
 | `test_write_back`, on a disk as fast as the link | It allows no pause at all, where it allowed short ones | It is stricter. It now lets the first rest begin before it times that, which a busy host could have reversed |
 | `slow_return` of the fault suite | After a restore, starts are excused while a fault at the origin lasts and the catalog says that it awaits the origin | Not yet checked by another. In the run of seed 902 that failed, the origin trickled for 22 s from before the restore's end, and a start was served 0.7 s after that |
+
+## Tests of retirements and purges that changed in 0.9.0
+
+A model that wrote none of these changes checked each, except the last.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `_promote_and_retire` of the stores' stories | It tries a retirement up to three times | It holds. Only `not_yet_lasting` is retried, as that answer asks, and the stories still begin from an acknowledged retirement |
+| `a_restore_on_an_emptied_origin_learns_from_the_mirror` | It expects the wait for an operator, and then forces it | It is stricter. The retirement must be known before the force, and every earlier assertion stays |
+| `test_retention` among sites | The absent site may be named for each tag, and not only in the rule's problem | It holds. That site saved one tag and started the other, so either answer is right, and it now also asserts that nothing was purged |
+| `play` of the simulations | It ignores a logged error with `GeneratorExit` anywhere in its chain, and not only as its direct context | It is a little looser, since a live generator's cleanup can log such an error too. No judge's assertion goes that way, and the first error of such a chain was ignored already |
+| The simulation of names | It retries a forced retirement that was told that it holds only in its own site | It holds. Release 0.8.0 gave that answer too, nothing was acknowledged, and the retry comes once, after the faults |
+| The simulation of attachments | It repeats an attach once the only replica that refused the new version has gone | It is looser. The scheduler of 0.8.0 waited there too, but the manual says so only since this change. The case is narrow: the refusal is shown, and every other replica still serves the old version |
+| The simulation of mirrors | Its publisher no longer counts on a copy whose bytes have rotted | A real one reads the copy first. It marks nothing, so the product must still find and mend the rot. Not yet checked by another |

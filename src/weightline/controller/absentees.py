@@ -1,5 +1,6 @@
 """Going on with a retirement or a purge without the sites that are away, if they do not have the version."""
 
+import asyncio
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from functools import partial
@@ -9,17 +10,20 @@ from math import inf
 from msgspec.structs import replace
 
 from weightline.controller.basics import Basics
-from weightline.controller.imports import Imports, at_the_stores
+from weightline.controller.imports import TRACE, Imports, at_the_stores
 from weightline.etcd.lasting import Lasting
 from weightline.origin import layout
-from weightline.origin.imports import BAR, MARK, Had, Ledger, Rounds
+from weightline.origin.imports import BAR, MARK, Had, Ledger, Rounds, pulses_folder
 from weightline.origin.listing import whole_sizes
 from weightline.origin.tasks import SharedCalls, in_parallel
+from weightline.policy.imports import trace_of
 from weightline.policy.retention import Tag
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.quorum import bench_of, is_majority, seat_of
+from weightline.records.imports import ImportTrace
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import Retention
+from weightline.sites.peers import nearest_trusted
 
 Records = dict[str, tuple[Rounds, Had]]
 
@@ -82,7 +86,7 @@ class Absentees:
             await in_parallel(bar, sorted(sites))
             if await self._records(sites) != records:
                 raise _unknown("one has just begun to record its imports anew")
-            await self._require_no_newcomer()
+            await asyncio.gather(self._require_no_newcomer(), self._require_pulses(sites))
         return set(_clusters_in(records))
 
     async def _user_of(self, records: Records, idle_s: float, name: str) -> str:
@@ -91,14 +95,26 @@ class Absentees:
         saver = saved.claimant.site if saved else taken.site if taken else ""
 
         async def has_it(site: str) -> bool:
-            rounds, had = records[site]
+            (rounds, had), heard = records[site], self._heard(site)
             is_known = site == saver or had.idle_s.get(name, inf) <= idle_s
+            is_known |= heard.round == rounds.whole and name in heard.marked
             return is_known or MARK in [await each.peek(rounds.whole, name) for each in self._ledgers(site)]
 
         return next(compress(records, await in_parallel(has_it, records)), "")
 
     async def _lists_of(self, records: Records) -> Iterable[Lasting]:
         return (await self._lists(_clusters_in(records))).values()
+
+    def _heard(self, site: str) -> ImportTrace:
+        return self._core.sites.summary(site, TRACE) or ImportTrace("", 0)
+
+    async def _require_pulses(self, away: Collection[str]) -> None:
+        """Until a site has noticed that its pulse is lost, the rounds in that store still look whole."""
+        traces = [trace_of(self._state), *map(self._heard, {*nearest_trusted(self._core.sites)} - {*away})]
+        for store in self._core.origin.every:
+            pulses = {each.pulses.get(store.hashed_as) for each in traces} - {None}
+            if pulses.difference(await whole_sizes(store.bucket, pulses_folder(store))):
+                raise _unknown(f"{store.bucket.access.url} seems to have been set back")
 
     async def _require_no_newcomer(self) -> None:
         """An absent site may have let it in. It claims its name first, and reads the rulings later."""
@@ -120,7 +136,8 @@ class Absentees:
 
         async def record_of(site: str) -> tuple[Rounds, Had]:
             rounds, *others = await in_parallel(Ledger.rounds, self._ledgers(site))
-            if rounds.name and rounds.latest == rounds.whole and all(each == rounds for each in others):
+            is_latest = rounds.latest == rounds.whole >= self._heard(site).round
+            if rounds.name and is_latest and all(each == rounds for each in others):
                 if site not in self._had or self._had[site][0] != rounds:
                     self._had[site] = rounds, await self._read((site, rounds))
                 if self._had[site][1].scope == self._imports.scope:

@@ -278,6 +278,7 @@ class Core:
             tasks.create_task(self._feeding.run())
             tasks.create_task(self.names.quorum.run())
             tasks.create_task(self.imports.run())
+            tasks.create_task(self.imports.keep_pulsing())
             tasks.create_task(self.retainer.run(self._leads))
             for work in (self.sites.run, self.names.run, self.names.registrar.run, self._hearsay.run):
                 tasks.create_task(work())

@@ -15,16 +15,17 @@ from weightline.common.waiting import within
 from weightline.controller.basics import Basics
 from weightline.controller.mirrors import MIRRORS
 from weightline.origin.bucket import Gone
-from weightline.origin.imports import Had, Ledger
+from weightline.origin.imports import Had, Ledger, pulses_folder
+from weightline.origin.listing import whole_sizes
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
-from weightline.policy.imports import idle_times, is_unmarked, may_end, round_of
+from weightline.policy.imports import idle_times, is_unmarked, may_end, round_of, trace_of
 from weightline.policy.scheduler.rulings import CONSENT_S
 from weightline.policy.scheduler.versions import being_retired
 from weightline.policy.sites.quorum import seat_of
 from weightline.records.base import Data
-from weightline.records.commands import BeginRound, EndMarks, MarkImport
-from weightline.records.imports import ImportRound
+from weightline.records.commands import BeginRound, EndMarks, MarkImport, NotePulse
+from weightline.records.imports import ImportRound, ImportTrace
 from weightline.records.levels import IMPORTS_LEVEL, require_format
 from weightline.records.names import version_of
 from weightline.records.reasons import Code, WeightlineError
@@ -33,6 +34,7 @@ from weightline.records.sites import Site
 from weightline.sites.calls import Call
 from weightline.sites.names import ORIGIN_ALONE_S, WAIT_S, ruled_by_others
 from weightline.sites.peers import nearest_trusted
+from weightline.sites.summaries import Topic
 
 ROUND_S = 6 * 3600.0
 TICK_S, RETRY_S = 0.5, 3.0
@@ -47,6 +49,7 @@ class Wanted(Data):
 
 
 MARK_FOR = Call[Wanted, bool | Ruling]("mark_import", Wanted, bool | Ruling)  # type: ignore[arg-type]
+TRACE = Topic("imports", ImportTrace)
 
 log = logging.getLogger(__name__)
 
@@ -57,13 +60,18 @@ class Imports:
         self._marking: dict[str, asyncio.Task[WeightlineError | None]] = {}
         self._bars: set[str] = set()
         self._sites.serve(MARK_FOR, self._mark_for)
+        self._sites.publish(TRACE, lambda: trace_of(self._state))
 
     @property
     def seat(self) -> str:
         """Empty unless this is a trusted site of a fleet, with every controller upgraded."""
-        core, me = self._core, self._sites.me
-        is_able = core.names.are_shared and core.catalog.format >= IMPORTS_LEVEL
-        return seat_of(me) if me and is_able and not me.guest else ""
+        return self._seat if self._core.catalog.format >= IMPORTS_LEVEL else ""
+
+    @property
+    def _seat(self) -> str:
+        """Also in a catalog that is restored from before the upgrade, and has yet to raise its format."""
+        me = self._sites.me
+        return seat_of(me) if me and self._core.names.are_shared and not me.guest else ""
 
     @property
     def scope(self) -> tuple[str, ...]:
@@ -171,6 +179,28 @@ class Imports:
                 log.info("cannot record this site's imports yet: %r", error)
                 await asyncio.sleep(RETRY_S)
 
+    async def keep_pulsing(self) -> None:
+        """Apart from the rounds, which wait for every store."""
+        while True:
+            await asyncio.sleep(LOOK_S)
+            present = round_of(self._state) if self._sites.home.leads and self.seat else None
+            if present and present.generation == self._core.catalog.generation:
+                pulses = (within(self._pulse(store), LOOK_S) for store in self._core.origin.every)
+                await asyncio.gather(*pulses, return_exceptions=True)
+
+    async def _pulse(self, store: Origin) -> None:
+        """It looks for the last one after it has written the next, so no setting back falls between two."""
+        core, catalog, folder = self._core, self._core.catalog, f"{pulses_folder(store)}/{self.seat}"
+        key = f"{folder}/{catalog.generation}.{catalog.revision}"
+        last = trace_of(self._state).pulses.get(store.hashed_as, key)
+        await store.bucket.put(key, b"")
+        if last not in (listed := await whole_sizes(store.bucket, folder)):
+            await core.recovery.secure()  # Its bars may be lost too, and this site's list has their rulings.
+            sites = (each for each in self._state.sites.values() if not (each.guest or each.removed))
+            await in_parallel(Ledger.open, [Ledger(store, seat_of(each)) for each in sites])
+        await core.submit(NotePulse(store.hashed_as, key))
+        await in_parallel(store.bucket.delete, sorted(listed.keys() - {last, key}))
+
     def _has_older_peer(self) -> bool:
         """One of release 0.8.0 could not lend its mark, so its copies would be of no use without a store."""
         peers = filter(self._sites.is_reachable, nearest_trusted(self._sites))
@@ -190,7 +220,7 @@ class Imports:
 
         Returns the number of the next round. Each side writes before it reads: see `Absentees.excuse`.
         """
-        core, ledgers = self._core, [Ledger(store, self.seat) for store in stores]
+        core, ledgers = self._core, [Ledger(store, self._seat) for store in stores]
         known = await in_parallel(Ledger.rounds, ledgers)
         number = 1 + max(core.recovery.facts.import_round, *(each.latest for each in known))
         if not all(await in_parallel(lambda ledger: ledger.open(number), ledgers)):
@@ -198,7 +228,7 @@ class Imports:
         if set[str]().union(*await in_parallel(Ledger.unexplained_bars, ledgers)) - self._bars:
             await asyncio.sleep(CONSENT_S)
         rulings = [each for some in await in_parallel(Ledger.rulings, ledgers) for each in some]
-        if not all(each.whole for each in known):  # It or a store is new, or that has lost its bars.
+        if not all(0 < each.whole == each.latest for each in known):  # A store is new, or may have lost bars.
             lists = (await core.recovery.lists_at_origin()).values()
             rulings += [each for _, each in ruled_by_others(self._sites, lists) if each.binding]
         await core.names.hearsay.record_rulings(rulings)
@@ -206,7 +236,7 @@ class Imports:
 
     async def precede_recovery(self) -> None:
         """A restored catalog may have marks that have ended since, and so lack those versions' rulings."""
-        if self.seat and self._core.catalog.recovering and self._core.recovery.facts.import_round:
+        if self._seat and self._core.catalog.recovering and self._core.recovery.facts.import_round:
             with at_the_stores():
                 await self.end_round([self._core.origin])
 

@@ -4,9 +4,10 @@
     imports/STORE/SEAT/rounds/N.whole-HASH    what it had when that began; until this is there, it has all
     imports/STORE/SEAT/marks/N/NAME           made once: as a mark by that site, or as a bar by another
     imports/STORE/SEAT/marks/N/NAME.ruling    the retirement for which it was barred
+    imports/pulses/STORE/SEAT/ID              written again and again, so that an old copy of the store shows
 
-Nothing is deleted but a whole round that has ended, so no late request can undo a mark or a bar. STORE keeps
-a provider's replication from copying one over the other.
+No mark or bar is deleted but with a whole round that has ended, so no late request can undo one. STORE
+keeps a provider's replication from copying one over the other.
 """
 
 import asyncio
@@ -43,6 +44,10 @@ class Rounds(NamedTuple):
     whole: int
     name: str
     """That of the object which makes the round `whole` so."""
+
+
+def pulses_folder(store: Origin) -> str:
+    return f"{layout.IMPORTS}/pulses/{store.hashed_as}"
 
 
 class Ledger:

@@ -3,7 +3,7 @@
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.quorum import seat_of
 from weightline.policy.state import CatalogState
-from weightline.records.imports import ImportRound
+from weightline.records.imports import ImportRound, ImportTrace
 from weightline.records.retention import EVERY_VERSION, USE_GRAIN_S
 from weightline.records.versions import Version
 
@@ -14,6 +14,10 @@ IDLE_S = 24 * 3600.0
 def round_of(state: CatalogState) -> ImportRound | None:
     own = own_site(state.sites) if state.import_rounds else None
     return state.import_rounds.get(seat_of(own)) if own and not own.removed else None
+
+
+def trace_of(state: CatalogState) -> ImportTrace:
+    return state.import_traces.get("own") or ImportTrace("own", 0)
 
 
 def is_unmarked(state: CatalogState, name: str) -> bool:

@@ -15,7 +15,7 @@ from weightline.records.custody import Custody
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.guidance import Rebuild
-from weightline.records.imports import ImportMark, ImportRound
+from weightline.records.imports import ImportMark, ImportRound, ImportTrace
 from weightline.records.leases import Lease
 from weightline.records.loads import Wanted
 from weightline.records.machines import Enrolment, Errands, Inventory, Machine
@@ -115,6 +115,7 @@ class CatalogState:
         self.invitations: dict[str, Invitation] = {}
         self.standings: dict[str, Standing] = {}
         self.import_rounds: dict[str, ImportRound] = {}
+        self.import_traces: dict[str, ImportTrace] = {}
         self.import_marks: dict[str, ImportMark] = {}
         self.remote_starts: dict[str, RemoteStart] = {}
         self.splits: dict[str, Split] = {}
@@ -151,6 +152,7 @@ class CatalogState:
             Invitation: self.invitations,
             Standing: self.standings,
             ImportRound: self.import_rounds,
+            ImportTrace: self.import_traces,
             ImportMark: self.import_marks,
             RemoteStart: self.remote_starts,
             Split: self.splits,

@@ -7,7 +7,7 @@ from weightline.records.changes import LoggedChange
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
-from weightline.records.imports import ImportMark, ImportRound
+from weightline.records.imports import ImportMark, ImportRound, ImportTrace
 from weightline.records.leases import Lease
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Errands, Inventory, Machine
@@ -83,6 +83,7 @@ LiveRecord = (
     | Standing
     | ImportRound
     | ImportMark
+    | ImportTrace
     | RemoteStart
     | Split
     | Dealings

@@ -173,7 +173,12 @@ class BeginRound(Data, tag=True):
     round: ImportRound
 
 
-AboutImports = MarkImport | EndMarks | BeginRound
+class NotePulse(Data, tag=True):
+    store: str
+    key: str
+
+
+AboutImports = MarkImport | EndMarks | BeginRound | NotePulse
 """They need format 5."""
 
 

@@ -20,6 +20,17 @@ class ImportRound(Data, tag="import_round"):
         return f"{self.name} {self.generation}"
 
 
+class ImportTrace(Data, tag="import_trace"):
+    """What the site last wrote to the stores. It tells the others, so all can see if a store is set back."""
+
+    name: str
+    round: int
+    pulses: dict[str, str] = {}
+    """The key of its latest pulse in each store."""
+    marked: tuple[str, ...] = ()
+    """The round's last few marks, which may be later than any pulse."""
+
+
 class ImportMark(Data, tag="import_mark"):
     """A version with none counts as marked: this site saved it, or had it before its first round."""
 

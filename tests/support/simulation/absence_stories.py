@@ -10,6 +10,7 @@ import pytest
 
 from tests.support.simulation.absences import IDLE_S, QUIET_S, Absences
 from tests.support.simulation.fleets import SimulatedSite
+from tests.support.simulation.storage import MemoryStore
 from tests.support.simulation.world import play
 from weightline.controller import imports
 from weightline.controller.api import retention, versions
@@ -17,6 +18,7 @@ from weightline.origin import layout
 from weightline.records.commands import WarmVersion
 from weightline.records.reasons import WeightlineError
 from weightline.records.retention import USE_GRAIN_S
+from weightline.records.sites import ORIGIN
 
 Story = Callable[[Absences], Awaitable[None]]
 STORIES: dict[str, Story] = {}
@@ -81,6 +83,20 @@ async def a_mark_ends_with_its_use_and_a_restore_does_not_revive_it(w: Absences)
     await w.refuses(w.e, name)
     w.fleet.heal()
     w.fleet.cut("e", origin=False)
+    await w._until(lambda: not w.e.is_whole and "no recovery")
+    await w.refuses(w.e, name)
+
+
+@story
+async def a_backup_from_before_the_upgrade_revives_no_mark(w: Absences) -> None:
+    await w.deploy(w.e, name := await w.publish_one())
+    await w.undeploy(w.e, name)
+    backup = await w.e.back_up()
+    await _age(w)
+    await w.away(w.e, keeps_origin=True)
+    await w.retire(w.b, name)
+    imports.IMPORTS_LEVEL += 1  # Such a catalog has the old format until after its recovery.
+    await w.e.restore(backup)
     await w._until(lambda: not w.e.is_whole and "no recovery")
     await w.refuses(w.e, name)
 
@@ -197,6 +213,100 @@ async def an_origin_that_has_lost_the_marks_excuses_nobody(w: Absences) -> None:
     for key in [key for key in w.store.objects if key.startswith(layout.IMPORTS)]:
         del w.store.objects[key]
     await w.stays(name, "has yet to record its imports")
+
+
+async def _set_back(w: Absences, store: MemoryStore, use: Callable[[str], Awaitable[None]]) -> str:
+    """The store's copy is from before `e` took up the version, and that site is gone when it is put back."""
+    name = await w.publish_one()
+    await asyncio.sleep(QUIET_S)
+    copy = dict(store.objects)
+    await use(name)
+    w.e.kill()
+    store.objects = copy
+    return name
+
+
+def _unheard(w: Absences, keeps_origin: bool = True) -> Callable[[str], Awaitable[None]]:
+    async def use(name: str) -> None:
+        await w.away(w.e, keeps_origin)
+        await w.deploy(w.e, name)
+        await asyncio.sleep(imports.LOOK_S - QUIET_S + 1)
+
+    return use
+
+
+@story
+async def an_origin_that_is_set_back_loses_no_mark_that_was_reported(w: Absences) -> None:
+    async def use(name: str) -> None:
+        await w.deploy(w.e, name)
+        await asyncio.sleep(2)
+
+    imports.LOOK_S = 1e6  # So the copy has every pulse.
+    name = await _set_back(w, w.store, use)
+    await asyncio.sleep(QUIET_S)
+    await w.stays(name, "site e has imported it")
+
+
+@story
+async def an_origin_that_is_set_back_loses_no_round_that_was_reported(w: Absences) -> None:
+    async def use(name: str) -> None:
+        await w.deploy(w.e, name)
+        await w.e.leader.process.spawn(w.e.leader.core.imports._begin_round())
+        await asyncio.sleep(2)
+
+    imports.LOOK_S = 1e6
+    name = await _set_back(w, w.store, use)
+    await asyncio.sleep(QUIET_S)
+    await w.stays(name, "has yet to record its imports")
+
+
+@story
+async def an_origin_that_is_set_back_excuses_nobody_from_the_first_moment(w: Absences) -> None:
+    """The purger has not reached the origin since the copy, and no other site has looked again."""
+
+    async def use(name: str) -> None:
+        w.cut_from_stores(w.b)
+        await _unheard(w)(name)
+        w.cut_from_stores(w.a, w.c, w.d)
+
+    name = await _set_back(w, w.store, use)
+    w.network.severed_sites.remove(("b", ORIGIN))
+    await w.stays(name, "set back")
+
+
+@story
+async def an_origin_that_is_set_back_in_a_power_cut_excuses_only_who_has_been_back(w: Absences) -> None:
+    await w._add_mirror(w.a)
+    unused, name = await w.publish_one(), await _set_back(w, w.store, _unheard(w))
+    await asyncio.gather(*(site.lose_power(5) for site in (w.a, w.b, w.c, w.d)))
+    await asyncio.sleep(2 * imports.LOOK_S + QUIET_S)
+    await w.stays(name, "has yet to record its imports")
+    w.fleet.heal()
+    await w.e.lose_power(1)
+    await asyncio.sleep(imports.LOOK_S + QUIET_S)
+    await w.away(w.e)
+    await w.stays(name, "site e has imported it")
+    await w.goes(unused)
+    assert sum("/pulses/" in key for key in w.store.objects) <= 5 * 3, "pulses pile up"
+
+
+@story
+async def a_mirror_that_is_set_back_excuses_nobody(w: Absences) -> None:
+    await w._add_mirror(w.a)
+    w.mirror.is_cut_off = lambda: False
+    await w.stays(await _set_back(w, w.mirror, _unheard(w, keeps_origin=False)))
+
+
+@story
+async def a_retirement_outlasts_an_origin_that_is_set_back(w: Absences) -> None:
+    name = await w.publish_one()
+    await w.away(w.e, keeps_origin=True)
+    copy = dict(w.store.objects)
+    await w.retire(w.b, name)
+    await asyncio.sleep(imports.LOOK_S + 1)
+    w.store.objects = copy
+    await asyncio.sleep(2 * imports.LOOK_S + QUIET_S)
+    await w.refuses(w.e, name)
 
 
 @story

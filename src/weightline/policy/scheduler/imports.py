@@ -2,20 +2,22 @@
 
 from msgspec.structs import replace
 
-from weightline.policy.imports import is_unmarked, round_of
+from weightline.policy.imports import is_unmarked, round_of, trace_of
 from weightline.policy.needs import needs_for
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.retention import note_gap
 from weightline.policy.scheduler.versions import refuse_if_retired
 from weightline.records.catalog import Deletion
-from weightline.records.commands import AboutImports, BeginRound, EndMarks, MarkImport
+from weightline.records.commands import AboutImports, BeginRound, EndMarks, MarkImport, NotePulse
 from weightline.records.imports import ImportMark, ImportRound
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import StartSpec
 
+MOST_TRACED = 16
+
 
 def apply(cache: SchedulerCache, command: AboutImports) -> None:
-    state, present = cache.state, round_of(cache.state)
+    state, present, trace = cache.state, round_of(cache.state), trace_of(cache.state)
     match command:
         case MarkImport(version=name):
             mark = state.import_marks.get(name) or ImportMark(name)
@@ -25,6 +27,9 @@ def apply(cache: SchedulerCache, command: AboutImports) -> None:
                 cache.write(replace(mark, lent=mark.lent | {command.borrower: number}))
             elif present and present.number == command.round:
                 cache.write(replace(mark, at=cache.now, ended_in=""))
+                cache.write(replace(trace, marked=(*trace.marked, name)[-MOST_TRACED:]))
+        case NotePulse():
+            cache.write(replace(trace, pulses=trace.pulses | {command.store: command.key}))
         case EndMarks() if present and present.generation == cache.generation:
             _end(cache, command, present)
         case BeginRound(round=new):
@@ -34,6 +39,8 @@ def apply(cache: SchedulerCache, command: AboutImports) -> None:
             for name in sorted(state.import_rounds.keys() - {new.name}):
                 cache.write(Deletion(ImportRound, name))
             cache.write(new)
+            pulses = trace.pulses if present and present.era == new.era else {}
+            cache.write(replace(trace, round=new.number, pulses=pulses, marked=()))
 
 
 def _end(cache: SchedulerCache, command: EndMarks, present: ImportRound) -> None:

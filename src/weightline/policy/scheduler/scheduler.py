@@ -343,7 +343,7 @@ class Scheduler:
                 self._rulings.consent(command)
             case commands.HearRulings():
                 self._rulings.hear(command)
-            case commands.MarkImport() | commands.EndMarks() | commands.BeginRound():
+            case commands.MarkImport() | commands.EndMarks() | commands.BeginRound() | commands.NotePulse():
                 imports.apply(cache, command)
             case commands.SetRetention():
                 retention.set_rule(cache, command)
