@@ -20,9 +20,14 @@ Ledger.settle = only_look
 
 
 def test_nothing_in_use_goes_and_nothing_retired_is_taken_up():
-    counts, failures = run("--absences", "--seeds", 1)
-    assert "failures" not in counts, failures
-    assert all(counts[each] for each in ("purged past a site", "won a race", "lost a race"))
+    """Every seed must pass. It takes as many as it needs to meet each case."""
+    unmet = {"purged past a site", "won a race", "lost a race"}
+    for first in range(0, 8, 2):
+        counts, failures = run("--absences", "--first", first, "--seeds", 2)
+        assert "failures" not in counts, failures
+        if not (unmet := {each for each in unmet if not counts.get(each)}):
+            return
+    pytest.fail(f"no seed met {unmet}")
 
 
 def test_the_judge_notices_a_purger_that_only_reads_the_marks():
