@@ -32,7 +32,7 @@ from weightline.lab.cuts.switch import CUT_INBOUND, CUT_OUTBOUND
 from weightline.net.channel import Channel, connect
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
-from weightline.origin import layout
+from weightline.origin import layout, uses
 from weightline.records.commands import SaveVersion
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 from weightline.records.reasons import WeightlineError
@@ -61,8 +61,11 @@ class Fleet:
         return rng.randint(8, 140) * 10**9
 
     def before_machines_join(self) -> None:
+        objects = self.cluster.layout.disk("origin") / "objects"
+        # Otherwise the leader would spend minutes on indexing what follows, as it does once after an upgrade.
+        self.wait_until(lambda _: any(objects.glob(f"{uses.COMPLETE}/*".replace("/", ","))))
         self.cluster.fault("kill", "origin")
-        _stock(self.cluster.layout.disk("origin") / "objects", self.sizes)
+        _stock(objects, self.sizes)
         self.cluster.fault("restart", "origin")
         asyncio.run(_save_versions(self))
 
@@ -186,7 +189,7 @@ def light_fleet(
                 workers.append(spawn.Process(target=run_share, args=(share, together)))
                 workers[-1].start()
             together.wait()
-            fleet.up_s = fleet.wait_until_ready()
+            fleet.up_s = fleet.wait_until_ready(300)
             yield fleet
     finally:
         for process in workers:

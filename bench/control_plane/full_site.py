@@ -30,7 +30,7 @@ from weightline.records.reasons import WeightlineError
 
 GB = 10**9
 DEPLOYMENTS, ATTACHMENTS = 2_000, 10_000
-CALM_S_A_MACHINE = 0.03
+LONGEST_CALM_S = 60
 CALM_SHARE = 0.4
 """Of a core. A leader that has used less for three seconds has caught up."""
 
@@ -69,7 +69,7 @@ class FullFleet(Fleet):
         return list(self.controllers())
 
     def await_calm(self) -> None:
-        give_up_at = time.monotonic() + self.machines * CALM_S_A_MACHINE
+        give_up_at = time.monotonic() + LONGEST_CALM_S
         while time.monotonic() < give_up_at:
             with suppress(WeightlineError, KeyError):
                 if self.controllers()[self.client.cluster().leader].cpu_percent(3) < 100 * CALM_SHARE:
