@@ -19,6 +19,7 @@ from weightline.records.catalog import Deletion
 from weightline.records.commands import ForgetMachines, SetDuty
 from weightline.records.custody import Custodian, Custody
 from weightline.records.machines import Duty, Enrolment, Errands, Inventory
+from weightline.records.names import delta_name
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.versions import Archived, Damage, PurgedManifest, Version
@@ -480,6 +481,33 @@ async def test_a_silent_machine_answers_only_for_what_it_was_told_to_fetch(origi
     assert f"may have fetched the last copy of {copy}" in (await fleet.refusal("m0")).message
     fleet.cache.write(replace(listed, ordered_until=(1, 6), advised_until=(1, 6)))
     assert await fleet.departures.confirm(["m0"]) == ()
+
+
+@pytest.mark.parametrize("where", ["deltas", "coming"])
+async def test_a_silent_machine_answers_for_what_its_deltas_could_rebuild(origin, fleet, where):
+    """It lists that as latent only once it hears that the origin has lost it."""
+    fleet.add("m0", condition="silent")
+    fleet.cache.write(replace(Inventory("m0", 1, 1, (), "", coming=()), **{where: (delta_name("m:1"),)}))
+    rot(origin.holding(WEIGHTS))
+    assert "may have fetched the last copy of m:1" in (await fleet.refusal("m0")).message
+
+
+async def test_an_agent_that_went_back_to_0_8_0_may_have_fetched_anything(origin, fleet):
+    fleet.add("m0", condition="silent")
+    fleet.cache.write(Inventory("m0", 1, 1, (), "", coming=()))
+    machine = fleet.cache.state.machines["m0"]
+    fleet.cache.write(replace(machine, incarnation=2, spec=replace(machine.spec, level=4)))
+    rot(origin.holding(WEIGHTS))
+    assert "may have fetched the last copy of m:1" in (await fleet.refusal("m0")).message
+
+
+@pytest.mark.parametrize("listed", [{"coming": ("m:1",)}, {"latent": ("m:1",)}])
+async def test_dropping_a_long_silent_machines_records_gives_up_nothing_that_it_may_have(fleet, listed):
+    fleet.add("m0", condition="silent")
+    fleet.cache.write(Inventory("m0", 1, 1, (), "", **listed))
+    fleet.cache.write(Enrolment("m0", "key"))
+    machines.remove_unasked(fleet.cache, "m0")
+    assert "declare-dead m0" in (await fleet.refusal("m0")).message
 
 
 async def test_dropping_a_long_silent_machines_records_gives_up_none_of_its_copies(fleet):

@@ -8,19 +8,23 @@ from weightline.records.attachments import Binding
 from weightline.records.guidance import Guidance
 from weightline.records.levels import ERRANDS_LEVEL
 from weightline.records.machines import Errands, Machine
-from weightline.records.names import is_delta
+from weightline.records.names import target_of
 from weightline.records.starts import Start, State
 
 
 def may_have_fetched(state: CatalogState, machine: str) -> list[str] | None:
-    """The copies that it may have beyond its inventory. None if that could be any."""
+    """The copies that it may have beyond its inventory, or could rebuild. None if that could be any."""
     if (inventory := state.inventories.get(machine)) is None or inventory.coming is None:
+        return None
+    known = state.machines.get(machine)
+    if known and known.incarnation != inventory.incarnation and known.spec.level < ERRANDS_LEVEL:
         return None
     errands = state.errands.get(machine, Errands(machine)).open_after(inventory)
     ordered = [copy for start in state.starts_on.get(machine, {}).values() for copy in start.spec.versions]
     ordered += [copy for copy, _ in state.loads_on(machine)]
     told = (*inventory.coming, *errands.ordered, *errands.advised, *ordered)
-    return [copy for copy in told if not is_delta(copy)]
+    # It lists what its deltas could rebuild only once it hears that the origin has lost that.
+    return [*map(target_of, (*told, *inventory.deltas))]
 
 
 class ErrandBook:

@@ -6,6 +6,7 @@ from heapq import nsmallest
 from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.errands import may_have_fetched
 from weightline.policy.scheduler.faulty import without_gpus
 from weightline.policy.state import CatalogState
 from weightline.records.catalog import Deletion
@@ -229,7 +230,8 @@ def _check_no_last_copy(state: CatalogState, command: ForgetMachines) -> None:
 def remove_unasked(cache: SchedulerCache, name: str) -> None:
     """Its inventory goes too, so its enrolment notes that nobody has given those copies up."""
     inventory, enrolment = at_stake_on(cache.state, name), cache.state.enrolments.get(name)
-    if enrolment and inventory and (inventory.held or inventory.partial):
+    is_listed = inventory and (inventory.held or inventory.latent or inventory.partial)
+    if enrolment and inventory and (is_listed or may_have_fetched(cache.state, name)):
         cache.write(replace(enrolment, unheard=True))
     remove(cache, name)
 
