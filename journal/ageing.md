@@ -31,8 +31,9 @@ revocations to the catalog, unless the generation has changed or a record has tu
 The catalog drops a forgotten enrolment after 402 days, and its credential moves to `lapsed`. That happens only as other machines are forgotten, two for each,
 so a wrong clock takes few. Controllers refuse a lapsed credential even if its certificate is still good.
 
-Each controller listed all of the origin's revocations every minute, and the leader did so for each mirror every few seconds. An origin that was put back lacks
-the latest, so a controller now looks for that one, and compares the whole list daily.
+Each controller listed all of the origin's revocations every minute, and the leader did so for each mirror every few seconds. A controller now compares the whole list daily, and
+then writes a mark that is named for it. An origin that was put back lacks that mark or one of the revocations since, so it looks only for those. A look for
+the latest by its time was [not enough](bugs/put_back_origin_keeps_a_revoked_token.md).
 
 With 36,500 forgotten machines a retirement now takes 15 ms, beside 22 ms in the same cluster when it was new. With 115,000 purged versions too it takes
 91 ms. That was not profiled, but each retirement copies and compares the set of retired names, each publish goes through all tags of its name for the

@@ -100,3 +100,14 @@ A model that wrote none of these changes checked each, except the last.
 | The simulation of names | It retries a forced retirement that was told that it holds only in its own site | It holds. Release 0.8.0 gave that answer too, nothing was acknowledged, and the retry comes once, after the faults |
 | The simulation of attachments | It repeats an attach once the only replica that refused the new version has gone | It is looser. The scheduler of 0.8.0 waited there too, but the manual says so only since this change. The case is narrow: the refusal is shown, and every other replica still serves the old version |
 | The simulation of mirrors | Its publisher no longer counts on a copy whose bytes have rotted | A real one reads the copy first. It marks nothing, so the product must still find and mend the rot. Not yet checked by another |
+
+## Tests of forgotten machines that changed in 0.9.0
+
+A model that wrote none of these changes checked each against its promise.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `test_proofs`, on a guest's silent machine | The machine is given a start that it cannot fetch, where a `warm` followed its silence | It holds, with the same refusal. A silent machine is told of no `warm`, so that copy could not be there. The old check is still tested in `test_departures`, on inventories of 0.8.0 |
+| The simulations' `FakeTrust` | Its proofs have the form of real ones | It holds. Another authority's proof is still refused, and a malformed one still raises `ValueError` |
+| `test_departures`, `test_machine_tokens`, the stories of restores | They only gained cases | They hold, but missed [deltas](bugs/errands_leave_out_deltas.md) and [publishers' tokens](bugs/put_back_origin_keeps_a_revoked_token.md), which now have cases |
+| The simulation of ageing | Its lines were wrapped | It is the same |

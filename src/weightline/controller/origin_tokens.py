@@ -7,6 +7,8 @@ from itertools import islice
 from time import monotonic
 from typing import NamedTuple
 
+from blake3 import blake3
+
 from weightline.common.config import OriginAccess
 from weightline.common.waiting import within
 from weightline.net.pki.tokens import tokens_in
@@ -26,12 +28,14 @@ from weightline.records.teams import NamedToken
 
 RETRY_S = 1.0
 COMPARE_EVERY_S = 60.0
-"""The origin's folder may have been put back from a backup that lacks a revocation. Then it lacks the
-latest, so a look for that is enough, and the whole lists are compared only daily."""
+"""The origin's folder may have been put back from a backup that lacks a revocation. Then it lacks one of
+the latest or the mark of the last comparison, so the whole lists are compared only daily."""
 
 
 class _Told(NamedTuple):
     revoked: set[str]
+    mark: str
+    """Written after a whole list, and named for it, since nothing says which of its entries came last."""
     latest: set[str]
     compared_at: float
 
@@ -52,7 +56,6 @@ class OriginTokens:
         self.lapsed = lapsed
         """A token never expires, so the origin must still refuse those that the catalog has dropped."""
         self._revoked: set[str] = set()
-        self._latest = 0.0, ""
         self._told: dict[str, _Told] = {}
         """By each store's address."""
         self._changed = asyncio.Event()
@@ -72,9 +75,6 @@ class OriginTokens:
         for _, record in transitions:
             if is_own and isinstance(record, Enrolment) and not self._revoked.issuperset(record.revoked):
                 self._revoked.update(record.revoked)
-                self._latest = max(
-                    self._latest, *((record.revoked_at.get(each, 0.0), each) for each in record.revoked)
-                )
                 self._changed.set()
                 self._is_behind = True
             elif isinstance(record, NamedToken) and record.revoked and record.role in ("publish", "admin"):
@@ -121,16 +121,20 @@ class OriginTokens:
             self._is_behind = self._changed.is_set()
 
     async def _tell(self, bucket: Bucket, revoked: set[str]) -> None:
-        told, latest = self._told.get(bucket.access.url), revoked & {self._latest[1]}
-        is_recent = told and monotonic() < told.compared_at + DAY_S and len(revoked) > FEW_KEYS
-        if told and is_recent and all([await exists(bucket, revocation_key(each)) for each in told.latest]):
-            missing, compared_at = set(map(revocation_key, revoked - told.revoked)), told.compared_at
-            latest = {*islice(revoked - told.revoked, 1)} or told.latest
-        else:
-            missing = set(map(revocation_key, revoked | self.lapsed())) - (await bucket.sizes(REVOKED)).keys()
-            compared_at = monotonic()
-        await in_parallel(lambda key: bucket.put(key, b""), missing)
-        self._told[bucket.access.url] = _Told(revoked, latest, compared_at)
+        told = self._told.get(url := bucket.access.url)
+        is_recent = told and told.mark and monotonic() < told.compared_at + DAY_S
+        if told and is_recent and all([await exists(bucket, key) for key in (told.mark, *told.latest)]):
+            new = set(map(revocation_key, revoked - told.revoked))
+            await in_parallel(lambda key: bucket.put(key, b""), new)
+            self._told[url] = told._replace(revoked=revoked, latest={*islice(new, FEW_KEYS)} or told.latest)
+            return
+        keys, there = set(map(revocation_key, revoked | self.lapsed())), await bucket.sizes(REVOKED)
+        await in_parallel(lambda key: bucket.put(key, b""), keys - there.keys())
+        digest = blake3("".join(sorted(keys)).encode()).hexdigest(16)
+        mark = revocation_key(digest) if len(keys) > FEW_KEYS else ""
+        if mark and mark not in there:
+            await bucket.put(mark, b"")
+        self._told[url] = _Told(revoked, mark, set(), monotonic())
 
 
 def _holders_to_revoke(token: NamedToken, sites: Mapping[str, Site]) -> list[str]:

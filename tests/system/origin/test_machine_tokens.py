@@ -14,8 +14,9 @@ from weightline.client.kubernetes import KubernetesCalls
 from weightline.common.config import OriginConfig, load
 from weightline.controller.origin_tokens import OriginTokens
 from weightline.net.pki.authority import credential_of, load_key, signing_request
-from weightline.origin.machine_tokens import machine_token, revocation_key
+from weightline.origin.machine_tokens import REVOKED, machine_token, revocation_key
 from weightline.records.machines import Enrolment
+from weightline.records.teams import NamedToken
 
 
 @pytest.fixture
@@ -73,6 +74,32 @@ async def test_a_long_list_is_compared_only_when_the_origin_has_been_put_back(or
     for each in ("lapsed", "c3", "last"):
         await bucket.delete(revocation_key(each))
     await await_refusals("lapsed", "c3", "last")
+    running.cancel()
+    await asyncio.wait([running])
+
+
+@pytest.mark.parametrize("newer", ["publisher", "machine"])
+async def test_an_origin_that_is_put_back_soon_regains_its_newest_revocation(origin, monkeypatch, newer):
+    """That may be a publisher's, or a machine's whose time is not the latest, as after a restore."""
+    monkeypatch.setattr("weightline.controller.origin_tokens.COMPARE_EVERY_S", 0.01)
+    bucket, many = origin.writer().bucket, dict.fromkeys((f"c{n}" for n in range(30)), 5.0)
+    for each in many:
+        await bucket.put(revocation_key(each), b"")
+    backup, last = await bucket.sizes(REVOKED), "ab" * 16
+    record = {
+        "publisher": NamedToken(last * 2, "ci", "publish", revoked=True),
+        "machine": Enrolment("n", None, (last,), revoked_at={last: 1.0}),
+    }[newer]
+    tokens = OriginTokens(origin.access, bucket)
+    tokens.catalog_changed([(None, Enrolment("m", None, (*many,), revoked_at=many)), (None, record)])
+    running = asyncio.create_task(tokens.run())
+    async with asyncio.timeout(30):
+        for _ in range(2):
+            while revocation_key(last) not in await bucket.sizes(REVOKED) or not tokens._told:
+                await asyncio.sleep(0.01)
+            for key in (await bucket.sizes(REVOKED)).keys() - backup - {revocation_key(last)}:
+                await bucket.delete(key)
+            await bucket.delete(revocation_key(last))
     running.cancel()
     await asyncio.wait([running])
 
