@@ -24,7 +24,7 @@ An agent also kept a proof, and a file, for each change until it restarted. Afte
 ## The lists
 One object for each change would have multiplied what restores and other sites read, and appending to a file needs care with torn writes. Instead a list has
 one supplement, with all that was added since the list was last written whole. It is replaced with each change, and once it passes 128 kB or an eighth of
-the list, the list is written anew. So a folder has at most four objects, which 0.8.0 merges as it does any, and a short list is treated as before.
+the list, the list is written anew. So a folder has at most four objects, which 0.8.0 merges as it does any, and a list of under 16 kB is always written whole.
 The supplement is worked out by comparing the two lists, so a new kind of fact needs no code for it. A controller also repeats only the new retirements and
 revocations to the catalog, unless the generation has changed or a record has turned up that contradicts the facts.
 

@@ -32,6 +32,8 @@ from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import Damage, Version
 
 DETACHES_KEPT = 10_000
+LONG_LIST = 16 * 1024
+"""A shorter one is always written whole, which costs no more."""
 LONGEST_SUPPLEMENT = 128 * 1024
 SUPPLEMENTS_A_LIST = 8
 """A supplement may have this many bytes, and this fraction of its list's. Then the list is written anew."""
@@ -268,7 +270,7 @@ class Written(NamedTuple):
 
     def supplement(self, facts: Lasting) -> bytes | None:
         """None if the list should be written anew."""
-        if facts.cluster != self.facts.cluster or facts.sites != self.facts.sites:
+        if self.size < LONG_LIST or facts.cluster != self.facts.cluster or facts.sites != self.facts.sites:
             return None
         text = checked_json.encode(facts.beyond(self.facts))
         return text if len(text) <= min(LONGEST_SUPPLEMENT, self.size / SUPPLEMENTS_A_LIST) else None
