@@ -1,6 +1,7 @@
 import asyncio
 from functools import partial
 from itertools import count
+from unittest.mock import ANY
 
 import pytest
 from msgspec.structs import replace
@@ -222,7 +223,7 @@ async def test_a_restore_opens_with_what_was_revoked_while_it_was_planned(replic
     remember(catalog.replica.config, replace(planned, revoked=frozenset({("leaver", "key")})))
     await operations.restore(catalog, backup, generation, (), lasting=planned)
     await replicas.notes("c0")
-    assert catalog.state.enrolments == {"leaver": Enrolment("leaver", None, ("key",))}
+    assert catalog.state.enrolments == {"leaver": Enrolment("leaver", None, ("key",), {"key": ANY})}
 
 
 async def test_a_restore_marks_the_machines_that_may_have_been_at_work_unlisted(replicas: Replicas) -> None:
