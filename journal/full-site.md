@@ -71,6 +71,18 @@ own code was changed for it, and the cause was not found. The likeliest is that 
 
 Still there: each scrape sums all custody records, the scrub lists all names every 10 s, and the daily sweep holds every file's SHA-256 at once.
 
+## What was missed
+
+[The manual](../docs/reference/performance.md#a-full-site) has the last figures. A restart is no quicker than in 0.8.0: loading takes 12 s of a busy core, and 60% of that is
+decoding and packing versions. Storing the packed form and its summary in the catalog would remove most of it, but needs a second way to read a record.
+Asking for the next page early and the founder's shorter read were not timed apart.
+
+Among 10,000 machines that joined at once, 1,420 were called silent. The cause is not known, and the host was losing time. The rule for arrivals does not cover
+a first join, since the controllers have not been deaf. The cases with attachments, bursts and a killed leader have run to their end only with 200 machines.
+
+Two benchmarks were spoilt by the leader's own upkeep. With no files at the origin, the scrub had every version examined. With files but no index of them, the leader
+spent two thirds of a core for minutes, most likely on writing that index, as it would once after an upgrade.
+
 ## `Core`
 
 Thirteen modules imported `Core` for its type, and it imported them. They now take `Basics`, a protocol of what exists before them, and any other part as
