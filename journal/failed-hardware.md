@@ -35,6 +35,25 @@ That rule is slow where each model starts rarely: three strikes may wait long fo
 unproven strikes is used last in the whole fleet, which costs nothing if it is good. The proof is committed with the
 strike, because the witness may have stopped by the time of the third.
 
+A model that wrote none of this then ran bad models against it, on twelve small and nearly full fleets each, beside two
+good models. Three failures during one outage, followed by one success elsewhere, set a good GPU aside for a day. And a
+deployment that filled the fleet at once never got a bad GPU named, since its other replicas were no later than the failure.
+So servers that were launched together are now witnesses. A release's repeated failures count only if one follows the
+first's proof, and if Fisher's exact test gives odds of 50 to 1, with each failure on a good GPU counted four times.
+
+| Runs of 12 in which good hardware was set aside | GPUs, before | after | Machines, before | after |
+|---|---|---|---|---|
+| It fails at random in 30%, 50% and 80% of starts | 2, 2, 2 | 0, 0, 0 | 0, 1, 3 | 0, 0, 0 |
+| The same, alone, filling and emptying the fleet | 0, 0, 0 | 0, 0, 0 | 5, 7, 8 | 2, 2, 0 |
+| It dies after a random time | 3 | 0 | 0 | 0 |
+| A second server on a machine fails | 5 | 1 | 4 | 0 |
+| It fails during every other half minute | 5 | 1 | 1 | 1 |
+
+The price is that a new release's first three failures on one GPU are believed sooner, if its other servers came up beside
+them. In all, good GPUs were set aside in 5 of 288 runs, against 19 before, but three of the five were of kinds that had shown
+none. Their history was just that of a bad GPU. Asking for two different models would end it, but a fleet of one model would then
+never have a bad GPU named.
+
 A machine's strikes stay in the leader's memory. They come within seconds, so a new leader soon has them again.
 
 ## What the simulation found

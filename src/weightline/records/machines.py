@@ -110,12 +110,15 @@ class Strike(Data):
 
     gpus: tuple[int, ...]
     at: float
+    """When it was placed, or with no `release`, when it failed."""
     release: str = ""
     """A hash of what was started. It is empty if the failure may have had another cause than these two."""
     lived_s: float = 0.0
     """Once it was ready."""
     proven: bool = False
     """The release has since run on other GPUs."""
+    follows_proof: bool = False
+    """An earlier strike of the release on these GPUs was proven by then."""
 
 
 class Machine(Data, tag="machine"):

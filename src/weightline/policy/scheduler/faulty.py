@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from hashlib import blake2b
 from itertools import islice, takewhile
+from math import comb
 
 from msgspec.structs import replace
 
@@ -23,6 +24,10 @@ LONGEST_LIFE_S = 600.0
 """A server that fails later than this says little of its GPUs."""
 WITNESSES_A_FAILURE = 4
 """To prove a strike, a release must have come up once, and so many more times for each other failure."""
+LEAST_ODDS = 50
+"""One release's failures in a row on a GPU are put down to chance, unless the odds against that are these."""
+TOGETHER_S = 1.0
+"""Servers that are placed within this time of each other meet the same runtime and services."""
 MOST_UNPROVEN = 24
 MOST_DOUBTED = 32
 """If more machines have GPUs in doubt, the fault is not theirs."""
@@ -43,6 +48,9 @@ class _Record:
     """Its starts, oldest first."""
     excused_at: float = 0.0
     """When it last ran on GPUs on which it had failed, so that its failures had a cause that has passed."""
+    successes: int = 0
+    mishaps: int = 0
+    """Its failures that were no fault of their GPUs, as a later server has shown."""
 
 
 class FaultyMachines:
@@ -151,8 +159,11 @@ class FaultyMachines:
             self._pardon(start)
         machine = cache.state.machines[name]
         strikes = [strike for strike in machine.strikes if self._still_holds(strike)]
+        for lapsed in {*machine.strikes} - {*strikes}:
+            if (record := self._releases.get(lapsed.release)) and not lapsed.proven:
+                record.mishaps += lapsed.at <= record.excused_at
         reviewed = replace(machine, strikes=tuple(strikes))
-        proven = (replace(each, proven=each.proven or self._has_witnesses(each, machine)) for each in strikes)
+        proven = (replace(each, proven=each.proven or self._is_proven(each, reviewed)) for each in strikes)
         judged = replace(machine, strikes=tuple(proven))
         if judged != reviewed:
             elsewhere = sum(len(gpus) for other, gpus in self._gpus_aside.items() if other != name)
@@ -166,6 +177,19 @@ class FaultyMachines:
             return age_s < PROVEN_STRIKE_S
         return age_s < GPUS_SUSPECT_S and not (record and strike.at <= record.excused_at)
 
+    def _is_proven(self, strike: Strike, machine: Machine) -> bool:
+        """A release's repeated failures count only if one followed the first's proof, and are no chance."""
+        same, record = _same_as(strike, machine), self._releases.get(strike.release)
+        if len(strike.gpus) >= machine.spec.gpus:
+            return False  # The machine's own strikes judge that.
+        if strike is same[0]:
+            return self._has_witnesses(strike, machine)
+        if record is None or not any(each.follows_proof for each in same):
+            return False
+        # Fisher's exact test: of all ways to deal its outcomes, how many give these GPUs only failures?
+        failures = len(same) + WITNESSES_A_FAILURE * record.mishaps + self._places[strike.release] - 1
+        return comb(failures + max(0, record.successes), len(same)) >= LEAST_ODDS * comb(failures, len(same))
+
     def _has_witnesses(self, strike: Strike, machine: Machine) -> bool:
         """Whether its release has come up since, on machines like this one, and far oftener than it fails.
 
@@ -176,13 +200,13 @@ class FaultyMachines:
         if record is None or len(record.running) < needed:
             return False
         newest = map(state.starts.__getitem__, reversed(record.running))
-        later = takewhile(lambda start: (start.running_at or 0.0) > strike.at, newest)
+        later = takewhile(lambda start: (start.running_at or 0.0) >= strike.at - TOGETHER_S, newest)
         hosts = (state.machines.get(each.machine or "") for each in later if self._outlives(each, strike))
         alike = (each for each in hosts if each and _setup(each) == _setup(machine))
         return len(list(islice(alike, needed))) == needed
 
     def _outlives(self, start: Start, strike: Strike) -> bool:
-        is_later = start.running_at is not None and (start.placed_at or 0.0) >= strike.at
+        is_later = start.running_at is not None and (start.placed_at or 0.0) >= strike.at - TOGETHER_S
         return is_later and self._cache.now - (start.running_at or 0.0) >= 2 * strike.lived_s
 
     def _pardon(self, start: Start) -> None:
@@ -192,8 +216,10 @@ class FaultyMachines:
         for strike in machine.strikes:
             is_pardoned = not gpus.isdisjoint(strike.gpus) and self._outlives(start, strike)
             strikes += without_gpus([strike], gpus) if is_pardoned else [strike]
-            if is_pardoned and gpus >= {*strike.gpus} and strike.release == _release(start.spec):
-                self._record(start.spec).excused_at = self._cache.now
+            if is_pardoned and gpus >= {*strike.gpus} and (record := self._releases.get(strike.release)):
+                record.mishaps += 1
+                if strike.release == _release(start.spec):
+                    record.excused_at = self._cache.now
         if tuple(strikes) != machine.strikes:
             self._cache.write(replace(machine, strikes=tuple(strikes)))
 
@@ -207,6 +233,8 @@ class FaultyMachines:
             == STRIKES
         ):
             return False  # It may have broken since, as with its runtime.
+        if record.mishaps * WITNESSES_A_FAILURE > record.successes:
+            return False
         witness = state.machines.get(record.worked_on)
         there = state.starts_on.get(record.worked_on, {}).values()
         runs = any(start.state is State.RUNNING and _release(start.spec) == release for start in there)
@@ -233,9 +261,12 @@ class FaultyMachines:
         lived_s = max(0.0, cache.now - (start.running_at or cache.now))
         was_changed = start.running_at and (start.reload or cache.state.bindings_on.get(start.name))
         is_blurred = was_changed or start.member or start.incarnation != machine.incarnation
-        is_telling = not is_blurred and lived_s < LONGEST_LIFE_S and len(gpus) < machine.spec.gpus
+        is_telling = not is_blurred and lived_s < LONGEST_LIFE_S
         release = _release(start.spec) if is_telling else ""
-        new = Strike(tuple(sorted(gpus)), cache.now, release, min(lived_s, LONGEST_LIFE_S))
+        at = start.placed_at if is_telling else cache.now
+        new = Strike(tuple(sorted(gpus)), at, release, min(lived_s, LONGEST_LIFE_S))
+        new = replace(new, follows_proof=any(each.proven for each in _same_as(new, machine)))
+        self._record(start.spec).successes -= bool(is_telling and start.running_at)
         strikes = sorted((*machine.strikes, new), key=lambda each: not each.proven)
         proven = sum(each.proven for each in strikes)
         cache.write(replace(machine, strikes=(*strikes[:proven], *strikes[proven:][-MOST_UNPROVEN:])))
@@ -248,6 +279,7 @@ class FaultyMachines:
             self._record(old.spec).running.pop(old.name, None)
         if new and is_running and new.machine:
             record = self._record(new.spec)
+            record.successes += new.name not in record.running
             record.running[new.name], record.came_up_at = None, max(record.came_up_at, new.running_at or 0.0)
             record.worked_on = new.machine
             if new.machine in record.failed_on:
@@ -283,6 +315,13 @@ class FaultyMachines:
 def without_gpus(strikes: Iterable[Strike], gpus: Collection[int]) -> tuple[Strike, ...]:
     rest = (replace(each, gpus=tuple(gpu for gpu in each.gpus if gpu not in gpus)) for each in strikes)
     return tuple(each for each in rest if each.gpus)
+
+
+def _same_as(strike: Strike, machine: Machine) -> list[Strike]:
+    """Those of its release on any of its GPUs."""
+    return [
+        each for each in machine.strikes if each.release == strike.release and {*each.gpus} & {*strike.gpus}
+    ]
 
 
 def _blames(machine: Machine, failures: list[tuple[int, ...]]) -> bool:

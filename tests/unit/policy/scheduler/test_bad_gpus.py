@@ -74,14 +74,37 @@ def test_a_bad_gpu_is_set_aside_and_named_although_leaders_change_and_the_rest_g
 
 def test_a_machine_whose_only_free_gpu_is_bad_stays_in_use():
     fleet = fleet_of(2)
+    starts = ask(fleet, 8)
+    stop(fleet, list(filter(on_bad_gpu, starts)))
     fleet.breaks = on_bad_gpu
-    elsewhere = [start for start in ask(fleet, 8) if start.machine == "m1"]
     for _ in range(3):
         ask(fleet)
-    assert not aside(fleet)
-    stop(fleet, elsewhere[:1])
+    stop(fleet, [start for start in starts if start.machine == "m1"][:1])
     assert ask(fleet)[0].state is State.RUNNING
+    assert not aside(fleet), "so far, an outage would explain it as well"
+    ask(fleet)
     assert aside(fleet) == {"m0": (3,)}
+
+
+@pytest.mark.parametrize(("machines", "gpus"), [(1, 4), (1, 8), (3, 4)])
+def test_a_bad_gpu_is_set_aside_under_a_deployment_that_fills_the_fleet_at_once(machines, gpus):
+    fleet = fleet_of(machines, gpus)
+    fleet.breaks = on_bad_gpu
+    fleet.scale(StartSpec("a:1", 1), machines * gpus)
+    fleet.run(60)
+    assert aside(fleet) == {"m0": (3,)} and len(fleet.running()) == machines * gpus - 1
+
+
+def test_a_model_that_has_failed_on_good_gpus_before_blames_no_gpu_or_machine():
+    fleet = fleet_of(2)
+    fleet.breaks = lambda start: start.spec.version == "a:1"
+    ask(fleet, 4, machine="m0")
+    stop(fleet, ask(fleet, 4, "b:1", machine="m0"))
+    fleet.breaks = lambda start: start.machine == "m0"
+    for _ in range(3):
+        ask(fleet, 4, machine="m0")
+        ask(fleet, machine="m1")
+        assert not aside(fleet)
 
 
 def test_a_gpu_that_has_failed_several_untried_releases_is_used_last_until_they_run_elsewhere():
