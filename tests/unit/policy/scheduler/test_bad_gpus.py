@@ -249,6 +249,17 @@ def test_a_roll_stops_no_replica_for_a_gpu_that_it_could_not_use_again():
     assert len(fleet.running("a:1")) == 2
 
 
+@pytest.mark.parametrize("gpu", range(4))
+def test_a_roll_on_a_full_machine_passes_over_the_replica_on_a_cordoned_gpu(gpu):
+    fleet = fleet_of(1)
+    fleet.scale(StartSpec("a:1", 1), 4)
+    fleet.run(5)
+    set_duty(fleet, Duty.CORDONED, gpu)
+    fleet.scale(StartSpec("b:1", 1), 4, max_unavailable=1)
+    fleet.run(120)
+    assert [start.gpus for start in fleet.running("a:1")] == [(gpu,)] and len(fleet.running("b:1")) == 3
+
+
 def test_a_machine_with_a_failed_store_is_named_and_gets_no_starts_until_it_works():
     fleet = fleet_of(1)
     listing = Inventory("m0", fleet.catalog.machines["m0"].incarnation, 10**6, (), "/")

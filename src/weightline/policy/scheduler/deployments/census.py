@@ -92,6 +92,12 @@ class Census:
             # The good release takes the surplus over, so it goes only as that comes to serve.
             by_worth = self.current_by_worth()
             self.current, self.old = by_worth[: plan.wanted], self.old + by_worth[plan.wanted :]
+        self.old.sort(key=self._has_closed_gpu)
+
+    def _has_closed_gpu(self, start: Start) -> bool:
+        """Its end frees too little, so it must not stand before those whose end would make room."""
+        machine = self._cache.state.machines.get(start.machine or "")
+        return machine is not None and not machine.closed_gpus.isdisjoint(start.gpus)
 
     def stop(
         self, start: Start, group: list[Start], is_kept: Callable[[Start], bool] = lambda _: False
