@@ -59,7 +59,7 @@ A model that wrote none of these changes read each against its promise.
 | `test_custody`, on the order of victims | A start may take a long idle last copy before a marked one | It is the test of 0.8.0 again, which needed a read ahead for that. The evidence is the same. No unit test has a disk whose reserve holds any version |
 | The judge of retention | A tag whose publish was repeated in another site displaces none | It holds, since the rule is that of 0.8.0 and the check of what must stay is unchanged. It takes the catalog's word for which tags those are |
 | The simulation of memberships | The agent has 4 s to return, before a start has its 2.5 s | It is looser than one limit for both, but each is bounded, and no promise names a time for that return |
-| The simulation of deadlines | An agent that was away at its deadline has the 10 s that the manual gives it to hear of orders. Seeds 123 and 245 failed without that | Not yet checked |
+| The simulation of deadlines | An agent that was away at its deadline has the 10 s that the manual gives it to hear of orders. Seeds 123 and 245 failed without that | It holds, since the wait ends with the first orders. It also excused a deadline that was set on the machine itself, for which no agent waits, and no longer does |
 | `test_warm_starts` | Its server states the length of its answer, so one that SIGTERM cuts short is no answer. It used to count as a wrong hash: 12 runs gave nine empty answers and no other wrong one | The inference holds. The one wrong answer of the failed run ended 3 ms after the copy was withdrawn and 3 ms before its server's end, and those of the second before were right. The change also hid a server that cannot read its file, which counts as a wrong answer again |
 | `test_logs` | Lines may be dropped in several gaps | It holds. Every line must still be kept in order or counted, and some must be dropped |
 | `test_changing_machines`, `test_stalled_watch` | A listener takes its port on every address, and the gate controller may watch PersistentVolumes, as in the chart | They hold, with the same assertions |
@@ -111,3 +111,12 @@ A model that wrote none of these changes checked each against its promise.
 | The simulations' `FakeTrust` | Its proofs have the form of real ones | It holds. Another authority's proof is still refused, and a malformed one still raises `ValueError` |
 | `test_departures`, `test_machine_tokens`, the stories of restores | They only gained cases | They hold, but missed [deltas](bugs/errands_leave_out_deltas.md) and [publishers' tokens](bugs/put_back_origin_keeps_a_revoked_token.md), which now have cases |
 | The simulation of ageing | Its lines were wrapped | It is the same |
+
+## Tests that changed with failed hardware
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `test_at_most_a_third_of_the_live_machines_are_set_aside` | Its witness stays alive, and keeps coming up | It holds, and still fails if the limit does not follow a fleet that shrinks. It was the only test of a witness that has died, which now has its own |
+| The judge of standbys, on cordons | In a batch, the machine may have been active only before the commit | It is looser, and must be, since a commit does not show whether the cordon or the activation came first. `test_none_is_activated_past_a_cordon_of_the_same_commit` covers the order that it would now miss |
+| `test_disk_contract` | `RemoveSpare` must raise where it keeps the file | It is stricter. The link that follows still shows that the file stayed |
+| `test_a_machine_whose_only_free_gpu_is_bad_stays_in_use` | The GPU goes bad after the others have started, and is set aside only at a failure that follows the success elsewhere | Not yet checked by another. The old order of events was also that of an outage, and the machine must still stay in use |

@@ -59,15 +59,19 @@ class DeadlineWorld(GroupWorld):
     async def _expect_no_servers(self, machine: Machine, due: float) -> None:
         """An agent that knows of the deadline needs only to have run for its last second.
 
-        One that was away at the deadline first waits up to 10 s for orders, which may call it off.
+        One that was away at the deadline first waits up to 10 s for orders, which may call off one that it was ordered.
         """
         able_since = back_at = _now()
         while _now() < max(due, able_since + 1):
             await asyncio.sleep(0.02)
-            known = machine.agent.state.deadlines.earliest
+            known, own = machine.agent.state.deadlines.earliest, machine.agent.state.deadlines.unheard
             if machine.process.dead or machine.process.paused or not known:
                 able_since = back_at = _now()
-            elif known.at <= back_at and _now() - back_at < min(AWAIT_ORDERS_S, machine.link.orders_age_s):
+            elif (
+                known.id not in own
+                and known.at <= back_at
+                and _now() - back_at < min(AWAIT_ORDERS_S, machine.link.orders_age_s)
+            ):
                 able_since = _now()
             assert _now() < due + 100, f"{machine.name} never learnt of its deadline"
         self.counts["deadlines met on time"] += able_since + 1 <= due

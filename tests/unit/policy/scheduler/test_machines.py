@@ -276,6 +276,18 @@ def test_at_most_a_third_of_the_live_machines_are_set_aside(die_first):
     assert sum(bool(machine.set_aside_until) for machine in fleet.catalog.machines.values()) == 1
 
 
+def test_a_release_that_ran_on_a_machine_that_has_died_still_shows_up_a_broken_one():
+    fleet = serving(2, 1)
+    (first,) = fleet.running()
+    fleet.breaks = lambda start: start.machine != first.machine
+    fleet.silence(first.machine)
+    fleet.submit(commands.DeclareDead((first.machine,)))
+    for _ in range(3):
+        fleet.start("a:1")
+        fleet.run(1)
+    assert all(machine.dead or machine.set_aside_until for machine in fleet.catalog.machines.values())
+
+
 def test_a_long_dead_machine_is_removed_and_can_return_as_it_was(monkeypatch):
     monkeypatch.setattr(liveness, "REMOVE_DEAD_AFTER_S", 20)
     fleet = serving(1, 1)

@@ -151,6 +151,15 @@ def test_none_is_activated_where_no_replica_could_serve(trouble):
     assert fleet.latest(standby).standby
 
 
+@pytest.mark.parametrize(("duty", "gpus"), [(Duty.CORDONED, ()), (Duty.CORDONED, (0,)), (Duty.DRAINING, ())])
+def test_none_is_activated_past_a_cordon_of_the_same_commit(duty, gpus):
+    fleet = deployed(1, 1, size=2)
+    (standby,) = standbys(fleet)
+    fleet.scheduler.submit(commands.SetDuty((standby.machine,), duty, gpus=gpus), fleet.now)
+    change(fleet, replicas=2)
+    assert fleet.latest(standby).standby
+
+
 def test_standbys_follow_a_roll_once_the_new_release_has_served():
     fleet = deployed(2, 2)
     old = ready(fleet)
