@@ -120,3 +120,4 @@ A model that wrote none of these changes checked each against its promise.
 | The judge of standbys, on cordons | In a batch, the machine may have been active only before the commit | It is looser, and must be, since a commit does not show whether the cordon or the activation came first. `test_none_is_activated_past_a_cordon_of_the_same_commit` covers the order that it would now miss |
 | `test_disk_contract` | `RemoveSpare` must raise where it keeps the file | It is stricter. The link that follows still shows that the file stayed |
 | `test_a_machine_whose_only_free_gpu_is_bad_stays_in_use` | The GPU goes bad after the others have started, and is set aside only at a failure that follows the success elsewhere | Not yet checked by another. The old order of events was also that of an outage, and the machine must still stay in use |
+| The breakage in `test_hardware` | It switches off `_is_proven`, since the witnesses are now only a part of the proof | Not yet checked by another. It must still be noticed as the same violation |

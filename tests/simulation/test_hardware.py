@@ -5,7 +5,7 @@ from tests.support.simulation.running import run
 SEEDS = 7
 BREAKAGES = {
     "got a GPU that is out of service": "MachineEntry.closed_gpus = property(lambda _: 0, lambda *_: None)",
-    "a bad model got good hardware": "FaultyMachines._has_witnesses = lambda *_: True",
+    "a bad model got good hardware": "FaultyMachines._is_proven = lambda *_: True",
     "was sent to a failed store": "Liveness._inventory_changed = lambda *_: None",
 }
 IMPORTS = """

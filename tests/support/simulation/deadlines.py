@@ -59,7 +59,7 @@ class DeadlineWorld(GroupWorld):
     async def _expect_no_servers(self, machine: Machine, due: float) -> None:
         """An agent that knows of the deadline needs only to have run for its last second.
 
-        One that was away at the deadline first waits up to 10 s for orders, which may call off one that it was ordered.
+        One that was away at the deadline first waits up to 10 s for orders, unless the deadline is its own.
         """
         able_since = back_at = _now()
         while _now() < max(due, able_since + 1):
