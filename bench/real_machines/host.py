@@ -46,7 +46,6 @@ KILLED_SHARE = 0.05
 LOOK_AHEAD_S = 1.5
 """Who leads or feeds is asked this much earlier, or a successor would be killed too."""
 TORRENT_PORT = 5
-TORRENT_FLOORS = 2.0
 
 
 class Host:
@@ -112,7 +111,7 @@ class Host:
             name, {"logs": logs, "copies": self._check_copies(dict(self.plan.contents(model)), folders)}
         )
 
-    def torrent(self, name: str, at: float) -> None:
+    def torrent(self, name: str, at: float, stay: float) -> None:
         """Nothing is evicted, encrypted, synced or launched. A machine knows its site's, and some others."""
         from bench.rivals import torrent_node
 
@@ -124,7 +123,6 @@ class Host:
         (torrent := self.work / "torrent/file").write_bytes(torrent_node.make_torrent(seeded))
         swarm = {site: self.plan.of("agent", site)[:count] for site, count in self.plan.replicas.items()}
         everyone = [node for nodes in swarm.values() for node in nodes]
-        stay_s = TORRENT_FLOORS * max(self.plan.floor_s(model.bytes, site) for site in swarm)
         self._start_meters()
         running = {}
         for node in (*self.plan.of("origin"), *everyone):
@@ -133,7 +131,7 @@ class Host:
             peers = {*own, *rng.sample(everyone, min(count, len(everyone)))} - {node}
             if node in self.nodes:
                 verb = "seed" if node.role == "origin" else "fetch"
-                command = [verb, torrent, self.work / "torrent" / node.name, "--at", at, "--stay", stay_s]
+                command = [verb, torrent, self.work / "torrent" / node.name, "--at", at, "--stay", stay]
                 command += ["--listen", f"{node.inner_address}:{node.port + TORRENT_PORT}"]
                 command += ["--link", self.plan.wan_bytes_per_s(node.site) or node.link_bytes_per_s]
                 command += ["--swarm", *(peer.address(TORRENT_PORT) for peer in peers)]
@@ -299,6 +297,7 @@ def main() -> None:
     steps["burst"].add_argument("--kill", nargs="+", default=[], choices=("machines", "leader", "site"))
     steps["burst"].add_argument("--limit", type=float, default=150, help="seconds until it is given up")
     steps["torrent"].add_argument("at", type=float)
+    steps["torrent"].add_argument("--stay", type=float, default=80, help="seconds until it is ended")
     options = vars(parser.parse_args())
     host = Host(*(options.pop(name) for name in ("setup", "me", "work", "logs")))
     getattr(host, options.pop("step"))(**options)
