@@ -90,8 +90,8 @@ class Caller:
             list(pool.map(self._publish, self._plan.workload.models[:-1]))
 
     def burst(self, name: str, size: int | None, limit_s: float, loses_a_site: bool) -> Burst:
-        self._await_machines(lambda machine: machine.copies and not machine.fetched_bytes)
         model = self._plan.newcomer(name, size)
+        self._await_machines(lambda machine: machine.copies and machine.fetched_bytes < model.bytes / 2)
         digest, saved_at = self._publish(model)
         at, over = saved_at + QUIET_S, Event()
         time.sleep(max(0, at - 5 - time.time()))
@@ -136,6 +136,8 @@ class Caller:
             each.result()
         answering = (site for site in self._clients if troubles.get(site) != "lost")
         self._in_each(lambda site, client: until(f"{site} to stop", lambda: stop_all(client)), answering)
+        with suppress(WeightlineError):
+            self._first.retire(model.version, force=True)  # Or it would be warmed during the next run.
         replicas = [
             _replica(key[0], s, ready_at[key] - at if key in ready_at else None) for key, s in latest.items()
         ]
