@@ -18,7 +18,8 @@ from bench.real_machines.plan import PORTS, Node, Plan
 MTU = 9000
 BURST_S, QUEUE_S = 0.02, 0.1
 UPLINK = "uplink"
-_WIRE = f"mtu {MTU} gso_max_segs 1"
+_WIRE = f"mtu {MTU} gso_max_segs 1 address 02:00:00:00:00:01 arp off"
+"""Both ends have one address, since a host with `arp_ignore` answers no ARP on a point-to-point link."""
 
 
 def router_of(node: Node) -> str:
