@@ -15,4 +15,4 @@ Thirty-two sites filled 12 cores, so a hundred would need 40. The simulator has 
 link, which the kernel caps, and the links and the model are scaled down together. Those runs put an agent and its share of the tunnels between the hosts at about 0.15 of a core for 20 Mbit/s.
 A slower link would be no model of a real one, since the agent's least windows would fill its queue.
 So three agents go to a core, which should leave it over half idle: 180 hosts of two cores for 1,080 agents, and four more for the controllers and the origin.
-A site with its controller, its catalog and two or three machines should need under one core at 32 Mbit/s, so the second fleet has about 50 hosts of four cores.
+A site with its controller, its catalog and two or three machines should need under one core at 32 Mbit/s, so the second fleet has a host of two cores for each site, and one for the origin.

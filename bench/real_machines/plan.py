@@ -117,7 +117,7 @@ def place(workload: Workload, hosts: list[str]) -> list[Node]:
     return nodes
 
 
-def install(plan: Plan, setup: Path, regions: dict[str, str]) -> None:
+def install(plan: Plan, setup: Path, regions: dict[str, str], tells_links: bool) -> None:
     """As `weightline init` does, with no rate given but a site's own link. The sites need no invitations."""
     origin: str | Path = plan.of("origin")[0].address()
     fleet, records = secrets.token_hex(8), []
@@ -126,8 +126,10 @@ def install(plan: Plan, setup: Path, regions: dict[str, str]) -> None:
         if site != ONLY_SITE:
             region = regions[controllers[0].host] or None
             settings = {"site": site, "region": region, "wan_bytes_per_s": plan.wan_bytes_per_s(site)}
+        if tells_links:
+            settings["link_bytes_per_s"] = plan.of("agent", site)[0].link_bytes_per_s
         initialise(setup / site, [node.address() for node in controllers], origin, {}, **settings)
-        if settings:
+        if site != ONLY_SITE:
             authority = (setup / site / "c0/credentials/ca.pem").read_text()
             addresses = tuple(node.address(1) for node in controllers)
             records.append(Site(site, region or "", False, False, authority, addresses, fleet=fleet))
@@ -147,6 +149,7 @@ def main() -> None:
     parser.add_argument("workload", help="the name of a cold burst, in one site or in many")
     parser.add_argument("--hosts", nargs="+", required=True, metavar="HOST[@REGION]")
     parser.add_argument("--set", nargs="+", default=(), metavar="FIELD=VALUE", help="changes the workload")
+    parser.add_argument("--tell-links", action="store_true", help="give `init` the machines' rate too")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     changes = {name: ast.literal_eval(value) for name, value in (each.split("=") for each in options.set)}
@@ -154,7 +157,7 @@ def main() -> None:
     workload = generator.generate(options.workload, Random(options.seed))
     regions = dict(host.partition("@")[::2] for host in options.hosts)
     plan = Plan(workload, place(workload, list(regions)), secrets.token_bytes(32))
-    install(plan, options.setup, regions)
+    install(plan, options.setup, regions, options.tell_links)
     (options.setup / "plan.json").write_bytes(msgspec.json.encode(plan))
     print(f"{len(plan.nodes)} nodes, {sum(plan.replicas.values())} replicas")
 
