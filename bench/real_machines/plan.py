@@ -60,6 +60,7 @@ class Plan(msgspec.Struct):
     nodes: list[Node]
     secret: bytes
     """From it every host makes the same fresh files."""
+    mtu: int = 9000
 
     @classmethod
     def load(cls, setup: Path) -> "Plan":
@@ -117,7 +118,7 @@ def place(workload: Workload, hosts: list[str]) -> list[Node]:
     return nodes
 
 
-def install(plan: Plan, setup: Path, regions: dict[str, str], tells_links: bool) -> None:
+def install(plan: Plan, setup: Path, regions: dict[str, str], second_folder: str | None) -> None:
     """As `weightline init` does, with no rate given but a site's own link. The sites need no invitations."""
     origin: str | Path = plan.of("origin")[0].address()
     fleet, records = secrets.token_hex(8), []
@@ -125,10 +126,13 @@ def install(plan: Plan, setup: Path, regions: dict[str, str], tells_links: bool)
         controllers, settings = plan.of("controller", site), {}
         if site != ONLY_SITE:
             region = regions[controllers[0].host] or None
-            settings = {"site": site, "region": region, "wan_bytes_per_s": plan.wan_bytes_per_s(site)}
-        if tells_links:
-            settings["link_bytes_per_s"] = plan.of("agent", site)[0].link_bytes_per_s
-        initialise(setup / site, [node.address() for node in controllers], origin, {}, **settings)
+            settings = {
+                "site": site,
+                "region": region,
+                "wan_bytes_per_s": plan.wan_bytes_per_s(site),
+            }
+        hosts, folder = [node.address() for node in controllers], None if records else second_folder
+        initialise(setup / site, hosts, origin, {}, folder, **settings)
         if site != ONLY_SITE:
             authority = (setup / site / "c0/credentials/ca.pem").read_text()
             addresses = tuple(node.address(1) for node in controllers)
@@ -149,15 +153,16 @@ def main() -> None:
     parser.add_argument("workload", help="the name of a cold burst, in one site or in many")
     parser.add_argument("--hosts", nargs="+", required=True, metavar="HOST[@REGION]")
     parser.add_argument("--set", nargs="+", default=(), metavar="FIELD=VALUE", help="changes the workload")
-    parser.add_argument("--tell-links", action="store_true", help="give `init` the machines' rate too")
+    parser.add_argument("--mtu", type=int, default=9000, help="small packets cost the hosts processor time")
+    parser.add_argument("--mirror", metavar="/FOLDER", help="the origin's second folder, on another disk")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     changes = {name: ast.literal_eval(value) for name, value in (each.split("=") for each in options.set)}
     generator = dataclasses.replace(RECIPES[options.workload], **changes)
     workload = generator.generate(options.workload, Random(options.seed))
     regions = dict(host.partition("@")[::2] for host in options.hosts)
-    plan = Plan(workload, place(workload, list(regions)), secrets.token_bytes(32))
-    install(plan, options.setup, regions, options.tell_links)
+    plan = Plan(workload, place(workload, list(regions)), secrets.token_bytes(32), options.mtu)
+    install(plan, options.setup, regions, options.mirror)
     (options.setup / "plan.json").write_bytes(msgspec.json.encode(plan))
     print(f"{len(plan.nodes)} nodes, {sum(plan.replicas.values())} replicas")
 

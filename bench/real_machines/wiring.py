@@ -15,10 +15,10 @@ from contextlib import suppress
 
 from bench.real_machines.plan import PORTS, Node, Plan
 
-MTU = 9000
+LARGEST_MTU = 9000
 BURST_S, QUEUE_S = 0.02, 0.1
 UPLINK = "uplink"
-_WIRE = f"mtu {MTU} gso_max_segs 1 address 02:00:00:00:00:01 arp off"
+_WIRE = "gso_max_segs 1 address 02:00:00:00:00:01 arp off"
 """Both ends have one address, since a host with `arp_ignore` answers no ARP on a point-to-point link."""
 
 
@@ -55,20 +55,23 @@ def wire(plan: Plan, nodes: Sequence[Node]) -> None:
     for number, (router, members) in enumerate(routers.items()):
         outer, device = f"198.19.0.{number + 1}", f"site{number}"
         subprocess.run(["ip", "link", "delete", device], capture_output=True)
-        _link(None, f"198.19.1.{number + 1}", device, router, outer, UPLINK)
+        _link(plan.mtu, None, f"198.19.1.{number + 1}", device, router, outer, UPLINK)
         _run(None, "ip -batch -", (f"route replace {node.inner_address} via {outer}" for node in members))
         _forward(router, members, "ct status dnat")
         if rate := plan.wan_bytes_per_s(members[0].site):
             _cap(router, UPLINK, rate, rate)
         for node in members:
-            _link(router, "198.18.1.1", node.name, node.name, node.inner_address, "eth0")
+            _link(plan.mtu, router, "198.18.1.1", node.name, node.name, node.inner_address, "eth0")
             if rate := node.link_bytes_per_s:
                 # Publishing is not timed, so the origin may receive at any rate.
                 _cap(router, node.name, None if node.role == "origin" else rate, rate)
 
 
-def _link(above: str | None, above_ip: str, device: str, below: str, below_ip: str, its_device: str) -> None:
-    add = f"link add {device} {_WIRE} up type veth peer name {its_device} {_WIRE} netns {below}"
+def _link(
+    mtu: int, above: str | None, above_ip: str, device: str, below: str, below_ip: str, its_device: str
+) -> None:
+    each = f"mtu {mtu} {_WIRE}"
+    add = f"link add {device} {each} up type veth peer name {its_device} {each} netns {below}"
     _run(above, "ip -batch -", [add, f"address add {above_ip} peer {below_ip} dev {device}"])
     lines = [f"address add {below_ip} peer {above_ip} dev {its_device}", f"link set {its_device} up"]
     _run(below, "ip -batch -", [*lines, "link set lo up", f"route add default via {above_ip}"])
@@ -96,11 +99,11 @@ def _cap(router: str, device: str, leaving: float | None, arriving: float) -> No
     """The queues are the router's, so a sender learns of them only by delay and loss."""
 
     def bucket(rate: float) -> str:
-        burst = max(2 * MTU, round(BURST_S * rate))
+        burst = max(2 * LARGEST_MTU, round(BURST_S * rate))
         return f"root tbf rate {round(rate)}bps burst {burst} limit {burst + round(QUEUE_S * rate)}"
 
     queue = f"from-{device}"
-    _run(router, "ip -batch -", [f"link add {queue} mtu {MTU} up type ifb"])
+    _run(router, "ip -batch -", [f"link add {queue} mtu {LARGEST_MTU} up type ifb"])
     redirect = f"filter add dev {device} ingress u32 match u32 0 0 action mirred egress redirect dev {queue}"
     lines = [f"qdisc add dev {queue} {bucket(arriving)}", f"qdisc add dev {device} ingress", redirect]
     _run(router, "tc -batch -", [*lines, *([f"qdisc add dev {device} {bucket(leaving)}"] if leaving else ())])
