@@ -72,6 +72,12 @@ class StormWorld(GroupWorld):
         servers = (each for machine in self.machines for each in machine.agent.servers.values())
         return sum(each.ready and not each.stopping for each in servers if each.start.deployment)
 
+    def _on_rotten_copies(self) -> int:
+        """The servers of replicas that are rightly stopped once the storm's rot is found."""
+        servers = [each for machine in self.machines for each in machine.agent.servers.values()]
+        rotten = {each.start.replica_id for each in servers if each.has_wrong_bytes}
+        return sum(each.start.replica_id in rotten for each in servers)
+
     async def _settle(self) -> None:
         state = self.referee.state
 
@@ -94,6 +100,7 @@ class StormWorld(GroupWorld):
             assert await self._lose_catalog(self.machines) == count, "a replica was not restarted"
             await self._settle()
         cut = self.machines if has_groups else self.rng.sample(self.machines, self.rng.randint(2, 5))
+        count -= self._on_rotten_copies()
         healing = asyncio.create_task(self._cut_off(cut))
         for _ in range(1000):
             assert self._serving() >= count, "fewer replicas serve than before the cut"
