@@ -1,5 +1,5 @@
 apiVersion: v2
 name: weightline
 description: Gives Pods pinned, verified copies of model weights from their node's own disk
-version: 0.8.0
+version: 0.9.0
 kubeVersion: ">=1.30.0-0"
