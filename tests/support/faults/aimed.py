@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 
 import tomli_w
+from cyclopts import App
 
 from tests.support.faults.load import Load
 from tests.support.faults.local import Local
@@ -69,6 +70,47 @@ def run_suite(
     if status == 0 and dir is None:
         shutil.rmtree(folder, ignore_errors=True)  # Mount points stay until this process exits.
     return status
+
+
+def commands(
+    package: str,
+    about: str,
+    machines: int,
+    link: str,
+    runtimes: Callable[[Path], Entry],
+    disturb: Callable[..., Awaitable[None]],
+    make_load: Callable[..., Load],
+    judge: Judge,
+) -> App:
+    """The command line of a suite that needs no options of its own. `machines` and `link` are defaults."""
+    app = App(name=f"python -m {package}", help=about)
+
+    @app.command
+    def run(
+        *,
+        seed: int = 1,
+        seconds: float = 60,
+        machines: int = machines,
+        link: str = link,
+        disasters: bool = False,
+        dir: Path | None = None,
+    ) -> int:
+        """Start a local cluster, put it under load while its nodes fail, and judge the record.
+
+        Args:
+            link: Each machine's rate.
+            disasters: Also restore backups.
+            dir: A new folder for the record and the logs. Without it they are kept only after a violation.
+        """
+        faults = partial(disturb, seed=seed, seconds=seconds, disasters=disasters)
+        return run_suite(package, seed, machines, link, dir, runtimes, faults, make_load, judge)
+
+    @app.command
+    def check(record: Path) -> int:
+        """Judge a record. Exits 1 on any violation."""
+        return print_verdict(judge, record)
+
+    return app
 
 
 def print_verdict(judge: Judge, record: Path) -> int:

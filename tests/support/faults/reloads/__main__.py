@@ -1,44 +1,10 @@
 """The fault suite for reloads and prestarts. docs/concepts/promises.md says what it checks."""
 
 import sys
-from functools import partial
-from pathlib import Path
 
-from cyclopts import App
-
-from tests.support.faults.aimed import print_verdict, run_suite
+from tests.support.faults.aimed import commands
 from tests.support.faults.reloads.checks import judge
 from tests.support.faults.reloads.load import ReloadLoad, runtimes
 from tests.support.faults.reloads.nemesis import disturb
 
-app = App(name="python -m tests.support.faults.reloads", help=__doc__)
-
-
-@app.command
-def run(
-    *,
-    seed: int = 1,
-    seconds: float = 60,
-    machines: int = 6,
-    link: str = "4MB/s",
-    disasters: bool = False,
-    dir: Path | None = None,
-) -> int:
-    """Start a local cluster, reload under traffic while agents, keepers and leaders fail, and judge.
-
-    Args:
-        link: Each machine's rate.
-        disasters: Also restore backups.
-        dir: A new folder for the record and the logs. Without it they are kept only after a violation.
-    """
-    faults = partial(disturb, seed=seed, seconds=seconds, disasters=disasters)
-    return run_suite(__package__, seed, machines, link, dir, runtimes, faults, ReloadLoad, judge)
-
-
-@app.command
-def check(record: Path) -> int:
-    """Judge a record. Exits 1 on any violation."""
-    return print_verdict(judge, record)
-
-
-sys.exit(app())
+sys.exit(commands(__package__, __doc__, 6, "4MB/s", runtimes, disturb, ReloadLoad, judge)())
