@@ -21,7 +21,7 @@ Each site has **rounds** in every store. A round begins with one object that lis
 | The purger reads the names that sites have claimed at the origin, and a new site reads all rulings there | An absent site may admit a new one, and cannot tell it of what it has missed |
 | A rule reads the absent sites' lists of lasting facts | They may have withdrawn the rule, or retired the newest tag, behind the cut |
 
-Guests have no marks, and are asked as before. The base of a delta is marked for as long as a copy of it is held, and otherwise a fetch needs only the whole files. Pods, attachments, kept copies and starts that other sites ask for pass the same check as any start. A shared compile cache is not used without a mark. A copy that comes by warming alone is marked within 15 s.
+Guests have no marks, and are asked as before. The base of a delta is marked for as long as a copy of it is held, and otherwise a fetch needs only the whole files. Pods, attachments, kept copies and starts that other sites ask for pass the same check as any start. A shared compile cache is not used without a mark. A copy that comes with no call is marked [as soon as it is listed](bugs/cut_site_cannot_start_a_held_version.md).
 
 ## Options
 

@@ -458,6 +458,7 @@ class Core:
         self.sites.catalog_changed(others)
         self._hearsay.catalog_changed(others)
         self.names.quorum.catalog_changed(others)
+        self.imports.catalog_changed(others)
         self.mirrors.catalog_changed(others)
         self.store_risks.catalog_changed(others)
         self.upkeep.catalog_changed(others)

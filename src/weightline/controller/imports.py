@@ -19,14 +19,16 @@ from weightline.origin.imports import Had, Ledger, pulses_folder
 from weightline.origin.listing import whole_sizes
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
-from weightline.policy.imports import idle_times, is_unmarked, may_end, round_of, trace_of
+from weightline.policy.imports import idle_times, is_held, is_unmarked, may_end, round_of, trace_of
 from weightline.policy.scheduler.rulings import CONSENT_S
 from weightline.policy.scheduler.versions import being_retired
 from weightline.policy.sites.quorum import seat_of
+from weightline.policy.state import Transition
 from weightline.records.base import Data
 from weightline.records.commands import BeginRound, EndMarks, MarkImport, NotePulse
-from weightline.records.imports import ImportRound, ImportTrace
+from weightline.records.imports import ImportMark, ImportRound, ImportTrace
 from weightline.records.levels import IMPORTS_LEVEL, require_format
+from weightline.records.machines import Inventory
 from weightline.records.names import version_of
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import MOST_RULINGS, Ruling
@@ -116,10 +118,28 @@ class Imports:
                     if is_last and (error := next(filter(None, errors), None)):
                         raise error
 
+    async def mark_held(self, versions: Iterable[str]) -> None:
+        """A site that has shown a version, and has a copy of it, must be able to start it in a cut."""
+        if due := [
+            name for name in versions if is_unmarked(self._state, name) and is_held(self._state, name)
+        ]:
+            with suppress(WeightlineError):
+                await self.mark(due)
+
+    def catalog_changed(self, transitions: list[Transition]) -> None:
+        """A copy may come with no call, by the leader's advice or on a machine that joins."""
+        for old, new in transitions if self._sites.home.leads and round_of(self._state) else ():
+            if type(new) is Inventory:
+                before = (*old.versions, *old.deltas) if type(old) is Inventory else ()
+                for copy in sorted({*new.versions, *new.deltas}.difference(before)):
+                    self.begin(version_of(copy))
+            elif type(new) is ImportMark and is_held(self._state, new.name):
+                self.begin(new.name)
+
     async def _try_to_mark(self, name: str) -> WeightlineError | None:
-        core, sites = self._core, self._sites
+        core, sites, present = self._core, self._sites, round_of(self._state)
         try:
-            if not (present := round_of(self._state)):
+            if not present:
                 return None
             taken = self._state.taken.get(name)
             peers = [*filter(sites.is_reachable, nearest_trusted(sites))]
@@ -143,6 +163,8 @@ class Imports:
             return error
         finally:
             del self._marking[name]
+            if round_of(self._state) != present:  # The commit of a mark in an earlier round does nothing.
+                self.begin(name)
 
     async def _mark_for(self, sender: Site, wanted: Wanted) -> bool | Ruling:
         core, state, name = self._core, self._state, wanted.version
@@ -170,7 +192,7 @@ class Imports:
                     await self._begin_round()
                 elif core.monotonic() > looked_at + LOOK_S:
                     looked_at = core.monotonic()
-                    # A copy may have come by warming, and must start even in a cut.
+                    # A mark may have failed, or an earlier leader may have left it undone.
                     for copy in (*self._state.holders, *self._state.delta_holders):
                         self.begin(version_of(copy))
                     if core.now() > present.began_at + ROUND_S or not await self._is_sound(present):

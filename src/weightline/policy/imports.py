@@ -4,6 +4,8 @@ from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.quorum import seat_of
 from weightline.policy.state import CatalogState
 from weightline.records.imports import ImportRound, ImportTrace
+from weightline.records.names import delta_name
+from weightline.records.parts import copy_names
 from weightline.records.retention import EVERY_VERSION, USE_GRAIN_S
 from weightline.records.versions import Version
 
@@ -26,6 +28,12 @@ def is_unmarked(state: CatalogState, name: str) -> bool:
     if (not mark.ended_in if mark else name in state.versions) or not (present := round_of(state)):
         return False
     return mark is None or mark.ended_in == present.era
+
+
+def is_held(state: CatalogState, name: str) -> bool:
+    """Whether a machine has a copy that could start, or a delta from which to make one."""
+    copies = copy_names(version) if (version := state.versions.get(name)) and not version.retired else ()
+    return any(state.holders.get(each) or delta_name(each) in state.delta_holders for each in copies)
 
 
 def idle_times(state: CatalogState, now: float) -> dict[str, float]:

@@ -90,6 +90,7 @@ class Marks(Protocol):
     def awaits_first_round(self) -> bool: ...
     def begin(self, name: str) -> None: ...
     async def mark(self, versions: Iterable[str]) -> None: ...
+    async def mark_held(self, versions: Iterable[str]) -> None: ...
 
 
 class SharedNames:
@@ -202,11 +203,15 @@ class SharedNames:
                 await self.make_usable(_versions_in(command))
 
     async def make_usable(self, versions: Iterable[str]) -> None:
-        await self.make_known(names := list(versions))
+        await self._import_missing(names := list(versions))
         await self.imports.mark(names)
 
     async def make_known(self, versions: Iterable[str]) -> None:
         """Returns once the image has those that exist, and that this site may know of."""
+        await self._import_missing(names := list(map(version_of, versions)))
+        await self.imports.mark_held(names)
+
+    async def _import_missing(self, versions: Iterable[str]) -> None:
         known = self._catalog.state.versions
         if not (missing := [name for name in dict.fromkeys(map(version_of, versions)) if name not in known]):
             return

@@ -3,10 +3,13 @@
 import asyncio
 import tempfile
 from collections.abc import Awaitable, Callable
+from copy import deepcopy
 from pathlib import Path
+from typing import Any
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.simulation.absences import IDLE_S, QUIET_S, Absences
 from tests.support.simulation.fleets import SimulatedSite
@@ -15,10 +18,14 @@ from tests.support.simulation.world import play
 from weightline.controller import imports
 from weightline.controller.api import retention, versions
 from weightline.origin import layout
+from weightline.origin.imports import Ledger
 from weightline.records.commands import WarmVersion
+from weightline.records.machines import Inventory
+from weightline.records.names import delta_name
 from weightline.records.reasons import WeightlineError
 from weightline.records.retention import USE_GRAIN_S
 from weightline.records.sites import ORIGIN
+from weightline.sites.names import SharedNames
 
 Story = Callable[[Absences], Awaitable[None]]
 STORIES: dict[str, Story] = {}
@@ -413,6 +420,98 @@ async def a_site_that_is_cut_off_can_use_what_it_has_long_held(w: Absences) -> N
     await _age(w)
     await w.away(w.e)
     await w.stays(name, "site e has imported it")
+    await w.deploy(w.e, name)
+
+
+async def _bring_a_disk(w: Absences, name: str) -> None:
+    """A machine of `e` comes up with a copy that the site has never fetched."""
+    await asyncio.gather(w.a.add_machine(), w.e.add_machine())
+    await w.a.submit(WarmVersion(name, 1, keep=False))
+    await w._until(lambda: not w.a.state.holders.get(name) and "no copy")
+    w.network.kill((machine := w.e.machines[0]).process, with_goodbye=True)
+    machine.agent.disk = deepcopy(w.a.machines[0].agent.disk)
+    machine.boot()
+    async with asyncio.timeout(QUIET_S):
+        while not w.e.state.holders.get(name):
+            await asyncio.sleep(0.01)
+
+
+@story
+async def a_site_that_is_cut_off_can_use_what_it_holds_and_has_just_shown(w: Absences) -> None:
+    await _bring_a_disk(w, name := await w.publish_one())
+    settle = Ledger.settle
+
+    async def settle_late(*arguments: Any) -> bool:
+        await asyncio.sleep(0.5)
+        return await settle(*arguments)
+
+    with patch.object(Ledger, "settle", settle_late):
+        await w.e.call(lambda api: api.core.names.make_known([name]))
+        await w.away(w.e)
+    await w.stays(name, "site e has imported it")
+    await w.deploy(w.e, name)
+
+
+@story
+async def a_site_that_is_cut_off_can_use_what_it_imported_as_its_first_round_began(w: Absences) -> None:
+    name = await w.publish_one()
+    with patch.object(imports.Imports, "_has_older_peer", lambda _: True):
+        w.e = await w.fleet.add("f", machines=0)
+        await _bring_a_disk(w, name)
+    leader, find = w.e.leader, SharedNames._find_surely
+
+    async def find_late(*arguments: Any) -> object:
+        await w._until(lambda: not w.e.state.import_rounds and "no round")
+        return await find(*arguments)
+
+    assert not w.e.state.import_rounds
+    with patch.object(SharedNames, "_find_surely", find_late):
+        await leader.process.spawn(leader.core.names.make_known([name]))
+    await w.away(w.e)
+    await w.deploy(w.e, name)
+
+
+@story
+async def a_site_that_is_cut_off_can_use_a_copy_that_came_after_its_mark_ended(w: Absences) -> None:
+    await w.deploy(w.e, name := await w.publish_one())
+    await w.undeploy(w.e, name)
+    await _age(w)
+    await _bring_a_disk(w, name)
+    await asyncio.sleep(0.5)
+    await w.away(w.e)
+    await w.stays(name, "site e has imported it")
+    await w.deploy(w.e, name)
+
+
+@story
+async def a_mark_lasts_while_a_machine_has_the_delta(w: Absences) -> None:
+    await w.deploy(w.e, name := await w.publish_one())
+    await w.undeploy(w.e, name)
+    await w.e.add_machine()
+    send, deltas = (agent := w.e.machines[0].agent).send, (delta_name(name),)
+    agent.send = lambda told: send(replace(told, deltas=deltas) if isinstance(told, Inventory) else told)
+    w.network.kill(w.e.machines[0].process, with_goodbye=True)
+    w.e.machines[0].boot()
+    await w._until(lambda: not w.e.state.delta_holders and "no delta")
+    with patch.object(imports.Imports, "begin"):  # Or the next look would hide that it had ended.
+        await _age(w)
+        await w.away(w.e)
+    await w.deploy(w.e, name)
+
+
+@story
+async def a_mark_that_a_new_round_overtakes_is_made_again(w: Absences) -> None:
+    name, leader, mark = await w.publish_one(), w.e.leader, Ledger.mark
+
+    async def overtaken(*arguments: Any) -> object:
+        verdict, Ledger.mark = await mark(*arguments), mark
+        await leader.core.imports._begin_round()
+        return verdict
+
+    Ledger.mark, imports.ORIGIN_ALONE_S = overtaken, QUIET_S
+    await leader.process.spawn(leader.core.names.make_known([name]))
+    await asyncio.sleep(3)
+    await w.away(w.e)
     await w.deploy(w.e, name)
 
 

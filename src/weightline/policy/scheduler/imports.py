@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from weightline.policy.imports import is_unmarked, round_of, trace_of
+from weightline.policy.imports import is_held, is_unmarked, round_of, trace_of
 from weightline.policy.needs import needs_for
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.retention import note_gap
@@ -50,8 +50,7 @@ def _end(cache: SchedulerCache, command: EndMarks, present: ImportRound) -> None
     for name in command.versions:
         mark, version = state.import_marks.get(name) or ImportMark(name), state.versions.get(name)
         lent = {site: number for site, number in mark.lent.items() if number >= command.rounds.get(site, 0)}
-        is_held = version and not version.retired and (state.holding_any(name) or name in state.delta_holders)
-        if lent or is_held or name in needed:
+        if lent or is_held(state, name) or name in needed:
             if lent != mark.lent:
                 cache.write(replace(mark, lent=lent))
         elif version and not version.purged:
