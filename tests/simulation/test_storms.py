@@ -20,3 +20,17 @@ def test_no_invariant_breaks_and_deployments_keep_serving():
 @pytest.mark.parametrize("invariant", BREAKAGES)
 def test_the_simulation_notices(invariant):
     assert invariant in run("--storms", "--seeds", 4, before=BREAKAGES[invariant])[1]
+
+
+def test_a_replica_on_a_rotten_copy_is_judged_until_its_agent_finds_the_rot():
+    """In this seed every replica has such a copy."""
+    stop_in_the_cut = """
+from tests.support.simulation.storms import StormWorld
+cut_off = StormWorld._cut_off
+async def cut_and_stop(self, machines):
+    for server in (each for machine in machines for each in machine.agent.servers.values()):
+        server.ready &= not server.has_wrong_bytes
+    await cut_off(self, machines)
+StormWorld._cut_off = cut_and_stop
+"""
+    assert "fewer replicas serve" in run("--storms", "--first", 12, "--seeds", 1, before=stop_in_the_cut)[1]

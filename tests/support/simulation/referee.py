@@ -28,7 +28,7 @@ class Referee(CommitChecker):
         self._shown: dict[tuple[object, str], tuple[tuple, float, float]] = {}
         self._pins: set[tuple[str, int, str, int]] = set()
         self._told_to_stop: set[str] = set()
-        self._distrusted: set[str] = set()
+        self.distrusted: set[str] = set()
         self._stopping: set[str] = set()
         self._cancelled: set[str] = set()
         """Stopped while queued, and waiting for a prestarted process to go. These are never launched."""
@@ -64,14 +64,14 @@ class Referee(CommitChecker):
                 )
             if server.stopping and self.out_of_time.get(machine, inf) <= asyncio.get_running_loop().time():
                 self._told_to_stop.add(name)
-            if server.stopping and name not in self._told_to_stop and name not in self._distrusted:
+            if server.stopping and name not in self._told_to_stop and name not in self.distrusted:
                 start = self.state.starts.get(name)
                 owned = start is not None and not start.deployment and start.state is State.RUNNING
                 is_kept = server.start.spec.keep_if_damaged or server.start.serves_an_outside_server(None)
                 assert server.has_wrong_bytes and not (owned and is_kept), (
                     f"{name} was stopped with no record"
                 )
-                self._distrusted.add(name)
+                self.distrusted.add(name)
             assert name not in self.ended or self.ended[name].state is State.LOST, (
                 f"{name} runs after its end"
             )

@@ -72,11 +72,15 @@ class StormWorld(GroupWorld):
         servers = (each for machine in self.machines for each in machine.agent.servers.values())
         return sum(each.ready and not each.stopping for each in servers if each.start.deployment)
 
-    def _on_rotten_copies(self) -> int:
-        """The servers of replicas that are rightly stopped once the storm's rot is found."""
-        servers = [each for machine in self.machines for each in machine.agent.servers.values()]
-        rotten = {each.start.replica_id for each in servers if each.has_wrong_bytes}
-        return sum(each.start.replica_id in rotten for each in servers)
+    def _replicas_by_server(self) -> dict[str, str]:
+        servers = (each for machine in self.machines for each in machine.agent.servers.items())
+        return {name: each.start.replica_id for name, each in servers}
+
+    def _stopped_for_rot(self, replicas: dict[str, str]) -> int:
+        """A replica must serve until an agent, with no order, stops one of its servers on wrong bytes."""
+        adopted, distrusted = self.referee.adopted, self.referee.distrusted
+        found = {each for name, each in replicas.items() if distrusted & {name, adopted.get(name)}}
+        return sum(each in found for each in replicas.values())
 
     async def _settle(self) -> None:
         state = self.referee.state
@@ -100,10 +104,12 @@ class StormWorld(GroupWorld):
             assert await self._lose_catalog(self.machines) == count, "a replica was not restarted"
             await self._settle()
         cut = self.machines if has_groups else self.rng.sample(self.machines, self.rng.randint(2, 5))
-        count -= self._on_rotten_copies()
+        replicas = self._replicas_by_server()
         healing = asyncio.create_task(self._cut_off(cut))
         for _ in range(1000):
-            assert self._serving() >= count, "fewer replicas serve than before the cut"
+            assert self._serving() >= count - self._stopped_for_rot(replicas), (
+                "fewer replicas serve than before the cut"
+            )
             await asyncio.sleep(0.05)
         await healing
         launches = [name for machine in self.machines for name in machine.agent.launches]
