@@ -139,7 +139,7 @@ class Agent:
         self._transfers = Transfers(config, network, FloatCodec())
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
         soon = asyncio.get_running_loop().call_soon_threadsafe
-        self._transfers.context.origin.on_lost = lambda sha256: soon(self._emit, events.StoreLacked(sha256))
+        self._transfers.context.origin.on_lost = lambda sha256: soon(self._store_lacked, sha256)
         # An import is not held to the link's rate.
         disk = Disk(
             home, None if config.import_dirs else config.link_bytes_per_s or float("inf"), config.memory_dir
@@ -212,6 +212,10 @@ class Agent:
         self._tasks.create_task(
             files.follow(lambda: (own := known.ordered) and own.shifted(-offset), known.unheard.__contains__)
         )
+
+    def _store_lacked(self, sha256: str) -> None:
+        self._confirmations.doubt(sha256)
+        self._emit(events.StoreLacked(sha256))
 
     def _emit(self, event: events.Event) -> None:
         """Events that arise while others are handled wait their turn.

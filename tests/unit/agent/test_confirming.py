@@ -10,7 +10,7 @@ from tests.support.agent.fake_agent import manifest_of
 from weightline.agent.store import confirming
 from weightline.policy.agent.actions import ConfirmElsewhere
 from weightline.policy.agent.events import Confirming, LookedElsewhere
-from weightline.protocol.messages import Needed, ProvingTurn, Vouched
+from weightline.protocol.messages import Needed, Proving, ProvingTurn, Vouched
 from weightline.records.proofs import Turn
 from weightline.records.reasons import Code, WeightlineError
 
@@ -156,6 +156,87 @@ async def test_another_site_may_vouch_while_a_start_waits_for_a_slow_hash(
     answer = await agent.first(is_answer, ahead="reserve" in doing)
     assert len(asked) == 1 + (doing == "hashing") and not answer.problem
     assert bool(answer.lost) != (doing == "hashing" and is_vouched)
+
+
+def vouch_always(agent) -> None:
+    def send(asked) -> bool:
+        vouched, needed = (
+            ProvingTurn(asked.id, Turn(counts_s=0.0)),
+            Needed(asked.id, MODEL.files, may_rely=True),
+        )
+        agent.confirmations.hear(vouched if isinstance(asked, Proving) else needed)
+        return True
+
+    agent.confirmations._send = send
+
+
+async def answer_to(agent, version: str = "m:1", **options) -> LookedElsewhere:
+    heard = agent.heard = getattr(agent, "heard", [])
+    agent.confirmations._emit = heard.append
+    async with asyncio.TaskGroup() as tasks:
+        agent.confirmations.begin(ConfirmElsewhere(version, MODEL, **options), tasks)
+    return [each for each in heard if is_answer(each) and each.version == version][-1]
+
+
+@pytest.mark.parametrize("found_by", ["a check", "a fetch"])
+@pytest.mark.parametrize("store", ["hashes slowly", "is read whole", "is away"])
+async def test_no_other_sites_word_outranks_damage_that_it_has_found(agent, monkeypatch, store, found_by):
+    monkeypatch.setattr(confirming, "SLOW_HASH_S", 0.001)
+    lost = (MODEL.files[0].sha256,)
+
+    async def lost_among(_, on_reading, **__):
+        if store == "is away":
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "it does not answer")
+        on_reading()
+        for _ in range(50):
+            await asyncio.sleep(0.001)
+        return lost
+
+    agent.origin.origin = SimpleNamespace(bucket=SimpleNamespace(is_own=store == "hashes slowly"))
+    if found_by == "a check":
+        agent.origin.lost_among.return_value = lost
+    await agent.first(is_answer)
+    vouch_always(agent)
+    agent.origin.lost_among = lost_among
+    answer = await answer_to(agent, doubted=lost if found_by == "a fetch" else ())
+    assert answer.problem if store == "is away" else answer.lost
+    agent.origin.lost_among = AsyncMock(return_value=())
+    assert not (answer := await answer_to(agent)).lost and not answer.problem
+    agent.origin.lost_among.side_effect = WeightlineError(Code.ORIGIN_UNAVAILABLE, "it does not answer")
+    assert not (await answer_to(agent)).problem, "other sites count again once the store is mended"
+
+
+async def test_no_other_site_vouches_if_one_store_is_damaged_and_the_other_is_away(agent):
+    async def lost_among(*_, **__):
+        agent.confirmations.doubt(MODEL.files[0].sha256)
+        raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "the mirror does not answer")
+
+    vouch_always(agent)
+    agent.origin.lost_among = lost_among
+    assert (await agent.first(is_answer)).problem == "the mirror does not answer"
+
+
+@pytest.mark.parametrize("word", ["a look", "another site"])
+async def test_damage_that_another_check_finds_meanwhile_outranks_an_earlier_word(agent, word):
+    asked, found, lost = asyncio.Event(), asyncio.Event(), (MODEL.files[0].sha256,)
+
+    async def lost_among(*_, **__):
+        if asked.is_set():
+            return lost
+        asked.set()
+        await found.wait()
+        if word == "another site":
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "it does not answer")
+        return ()
+
+    await agent.first(is_answer)
+    vouch_always(agent)
+    agent.origin.lost_among = lost_among
+    earlier = asyncio.create_task(answer_to(agent, only_look=word == "a look"))
+    await asked.wait()
+    assert (await answer_to(agent, "shares:1")).lost
+    found.set()
+    assert (await earlier).lost == lost
 
 
 async def test_a_long_first_look_at_an_origin_that_answers_is_progress(agent):

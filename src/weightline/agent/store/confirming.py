@@ -46,6 +46,12 @@ class Confirmations:
         self._looking: dict[str, asyncio.Task[LookedElsewhere]] = {}
         self._found_lost: set[str] = set()
         """SHA-256s for which no look counts, since it might not show the damage."""
+        self._doubted: set[str] = set()
+        """Those for which no other site's word counts, since that site may not know of the damage."""
+
+    def doubt(self, sha256: str) -> None:
+        """Some store has that file wrong."""
+        self._doubted.add(sha256)
 
     def hear(self, answer: _Answer) -> None:
         """A Vouched that comes first means that the controller cannot tell."""
@@ -53,6 +59,7 @@ class Confirmations:
             asked.set_result(answer)
 
     def begin(self, order: ConfirmElsewhere, tasks: asyncio.TaskGroup) -> None:
+        self._doubted.update(order.doubted)
         looking = self._looking[order.version] = asyncio.create_task(self._look(order))
         tasks.create_task(self._answer(order.version, looking))
 
@@ -115,11 +122,24 @@ class Confirmations:
         return LookedElsewhere(order.version, problem=_PURGED) if answer.lost else answer
 
     async def _read(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
-        """Other sites are asked only if the origin cannot answer, is slow, or would be read whole."""
-        if not needed.files:
+        """Only a read that began after some damage was found can show that to be mended."""
+        if not (hashes := {file.sha256 for file in needed.files}):
             return LookedElsewhere(order.version)
-        if order.only_look or not needed.may_rely:
-            return await self._ask_origin(order, needed)
+        lost, doubted, answer = hashes & self._found_lost, hashes & self._doubted, None
+        order = replace(order, only_look=order.only_look and not lost)
+        if needed.may_rely and not (order.only_look or lost or doubted):
+            answer = await self._ask_origin_or_sites(order, needed)
+        if answer is None or (hashes & self._doubted and not answer.lost):
+            answer = await self._ask_origin(order, needed)
+        if answer.lost or answer.problem:
+            self._found_lost.update(answer.lost)
+            return answer
+        self._found_lost -= lost
+        self._doubted -= set() if order.only_look else doubted
+        return replace(answer, lost=tuple(sorted(hashes & self._found_lost)))
+
+    async def _ask_origin_or_sites(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
+        """Other sites are asked only if the origin cannot answer, is slow, or would be read whole."""
         answer = None
         try:
             answer = await self._ask_origin_first(order, needed)
@@ -152,11 +172,8 @@ class Confirmations:
         version, files, before = order.version, needed.files, self._checked_bytes()
         if needed.proved_by == "trusted_site":
             return await self._await_other_sites(Proving(0, version, order.only_look), needed)
-        hashes, began_at = {file.sha256 for file in files}, time.monotonic()
-        read = bool(hashes & self._found_lost) or not order.only_look
-        if not (lost := await self._lost_among(order, files, before, read, hashing)):
-            self._found_lost -= hashes
-        self._found_lost.update(lost)
+        began_at = time.monotonic()
+        lost = await self._lost_among(order, files, before, hashing)
         return LookedElsewhere(
             version, lost, saved=needed.saved, age_s=min(time.monotonic() - began_at, FRESH_S)
         )
@@ -181,7 +198,6 @@ class Confirmations:
         order: ConfirmElsewhere,
         files: Sequence[FileEntry],
         before: int,
-        read: bool,
         hashing: threading.Event | None,
     ) -> tuple[str, ...]:
         reading = hashing or threading.Event()
@@ -192,7 +208,7 @@ class Confirmations:
             reading.set()
 
         looking = asyncio.create_task(
-            self._origin.lost_among(files, read=read, ahead=order.ahead, on_reading=on_reading)
+            self._origin.lost_among(files, read=not order.only_look, ahead=order.ahead, on_reading=on_reading)
         )
         try:
             while not (await asyncio.wait([looking], timeout=REPORT_EVERY_S))[0]:

@@ -247,6 +247,8 @@ class ConfirmElsewhere(Data):
     """It is enough that the files are there, so no large one is read."""
     alone: bool = False
     """The disk cannot wait for a controller to say which files of a purged version are needed."""
+    doubted: tuple[str, ...] = ()
+    """The SHA-256s of its files that this machine has lately found damaged in a store."""
 
 
 StoreAction = (

@@ -8,6 +8,8 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
 
+from msgspec.structs import replace
+
 from weightline.policy.agent.actions import ActionQueue, CallOffConfirmation, ConfirmElsewhere, Note
 from weightline.policy.agent.disk_usage import Copy
 from weightline.policy.agent.events import Confirming, LookedElsewhere
@@ -293,6 +295,8 @@ class LastCopies:
             if check is None or (now >= check.answered_at + RETRY_S and not check.confirmed):
                 out += 1
                 earlier = (check.news, check.furthest) if check else (None, (0, 0))
+                files = asked.manifest.files if asked.manifest and self._lost_files else ()
+                asked = replace(asked, doubted=tuple(f.sha256 for f in files if f.sha256 in self._lost_files))
                 self._checks[version] = _Check(asked, now, renews or not only_look, *earlier)
                 self._actions_due.add(asked)
         return waiting

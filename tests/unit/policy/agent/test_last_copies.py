@@ -203,6 +203,13 @@ def test_a_file_that_any_fetch_finds_changed_at_the_origin_is_reported():
     assert scene.report.lost_files == ("b",)
 
 
+def test_a_question_names_the_files_that_a_fetch_has_found_damaged(scene):
+    scene.agent.state.store.last_copies.found_lost(["old", "other"], scene.agent.clock())
+    scene.queue(WANTED)
+    scene.settle()
+    assert scene.agent.state.store.last_copies._checks["old:1"].asked.doubted == ("old",)
+
+
 def test_hundreds_of_victims_are_asked_about_in_parts_and_their_answers_share_a_step(asked, monkeypatch):
     monkeypatch.setattr(last_copies, "ASKED_AT_ONCE", 10, raising=False)
     scene, steps = Scene(), []
