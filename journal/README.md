@@ -270,6 +270,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [bad_adapter_ends_every_replica](bugs/bad_adapter_ends_every_replica.md) | An adapter that did its harm late kept a whole deployment down |
 | [bad_cache_outlives_rollback](bugs/bad_cache_outlives_rollback.md) | A bad cache outlived its rollback |
 | [bad_group_sets_a_sound_machine_aside](bugs/bad_group_sets_a_sound_machine_aside.md) | A program that cannot run as a group got a sound machine set aside |
+| [bad_model_sets_a_good_gpu_aside](bugs/bad_model_sets_a_good_gpu_aside.md) | A bad model got a good GPU set aside |
 | [bad_release_becomes_the_last_good](bugs/bad_release_becomes_the_last_good.md) | A rollback could end on a release that was bad too |
 | [bad_release_blames_a_sound_adapter](bugs/bad_release_blames_a_sound_adapter.md) | A crashing release was rolled out, since a sound adapter took the blame |
 | [bad_release_loses_a_rolls_room](bugs/bad_release_loses_a_rolls_room.md) | A roll lost its room when its first new server failed |

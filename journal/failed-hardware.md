@@ -51,8 +51,22 @@ first's proof, and if Fisher's exact test gives odds of 50 to 1, with each failu
 
 The price is that a new release's first three failures on one GPU are believed sooner, if its other servers came up beside
 them. In all, good GPUs were set aside in 5 of 288 runs, against 19 before, but three of the five were of kinds that had shown
-none. Their history was just that of a bad GPU. Asking for two different models would end it, but a fleet of one model would then
-never have a bad GPU named.
+none. Their history was just that of a bad GPU. No test of odds can end that.
+
+## One model's word
+
+So the judgement was split from its consequence: what only one model has shown may cost only that model. Each strike names its models, without tags and with
+the further versions, and hardware closes for everybody only if no model had a part in all the strikes.
+
+| For one model's strikes | Verdict |
+|---|---|
+| Nothing happens | A fleet of one model never has a bad GPU named |
+| The GPU is named, and used last | Chosen for GPUs. It loses only where that GPU is the last free one |
+| The GPU is closed to that model | Not built. Free GPUs are indexed once for all models, and reservations count on that |
+| The machine is named, and used last | Tried. A roll no longer got past a broken machine that had the only free room, in one test and one seed of a simulation |
+| The machine is closed to that model | Chosen for machines. It is one more mask in the planner's rule for usable machines |
+
+The simulation's judge now has a bad model fail on exactly one GPU, and on exactly one machine, which no statistics could pass.
 
 A machine's strikes stay in the leader's memory. They come within seconds, so a new leader soon has them again.
 

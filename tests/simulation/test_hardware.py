@@ -5,13 +5,15 @@ from tests.support.simulation.running import run
 SEEDS = 7
 BREAKAGES = {
     "got a GPU that is out of service": "MachineEntry.closed_gpus = property(lambda _: 0, lambda *_: None)",
-    "a bad model got good hardware": "FaultyMachines._is_proven = lambda *_: True",
+    "a bad model got good hardware": "machines.common_models = lambda _: ()",
+    "a bad model got good hardware set": "faulty.common_models = lambda _: ()",
     "was sent to a failed store": "Liveness._inventory_changed = lambda *_: None",
 }
 IMPORTS = """
 from weightline.policy.planner.index.entities import MachineEntry
-from weightline.policy.scheduler.faulty import FaultyMachines
+from weightline.policy.scheduler import faulty
 from weightline.policy.scheduler.liveness import Liveness
+from weightline.records import machines
 """
 
 

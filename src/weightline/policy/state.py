@@ -298,10 +298,12 @@ class CatalogState:
     def store_failure(self, machine: str) -> str:
         return inventory.failure if (inventory := self.inventories.get(machine)) else ""
 
-    def is_set_aside(self, machine: str) -> bool:
-        return machine in self.machines and bool(
-            self.machines[machine].set_aside_until or self.store_failure(machine)
-        )
+    def is_set_aside(self, machine: str, models: Iterable[str] = ()) -> bool:
+        """For every start, or for any of these models."""
+        if (record := self.machines.get(machine)) is None:
+            return False
+        applies = not record.set_aside_for or any(each in record.set_aside_for for each in models)
+        return bool((record.set_aside_until and applies) or self.store_failure(machine))
 
     def live_start(self, id: str) -> Start | None:
         """Whether it is here or at another site."""

@@ -1,6 +1,6 @@
 """A machine, and the copies that it holds."""
 
-from collections import Counter
+from collections.abc import Iterable
 from collections.abc import Sequence
 from enum import StrEnum
 from sys import intern
@@ -119,6 +119,13 @@ class Strike(Data):
     """The release has since run on other GPUs."""
     follows_proof: bool = False
     """An earlier strike of the release on these GPUs was proven by then."""
+    models: tuple[str, ...] = ()
+    """The names of the release's versions, without their tags."""
+
+
+def common_models(failures: Iterable[tuple[str, ...]]) -> tuple[str, ...]:
+    """Those that had a part in them all. A bad model can fail in just the way that bad hardware does."""
+    return tuple(sorted(set.intersection(*map(set, failures))))
 
 
 class Machine(Data, tag="machine"):
@@ -162,12 +169,22 @@ class Machine(Data, tag="machine"):
     cordoned_gpus: tuple[int, ...] = ()
     """By their device numbers. It needs GPU_CORDONS_LEVEL."""
     strikes: tuple[Strike, ...] = ()
+    set_aside_for: tuple[str, ...] = ()
+    """If any are named, `set_aside_until` keeps only these models away, since no other has failed here."""
+
+    @property
+    def accused_gpus(self) -> dict[int, list[tuple[str, ...]]]:
+        """Those with enough proven strikes, by their device numbers, with the models of each strike."""
+        models: dict[int, list[tuple[str, ...]]] = {}
+        for strike in self.strikes:
+            for gpu in strike.gpus if strike.proven else ():
+                models.setdefault(gpu, []).append(strike.models)
+        return {gpu: models[gpu] for gpu in sorted(models) if len(models[gpu]) >= STRIKES}
 
     @property
     def set_aside_gpus(self) -> tuple[int, ...]:
         """By their device numbers."""
-        counts = Counter(gpu for strike in self.strikes if strike.proven for gpu in strike.gpus)
-        return tuple(sorted(gpu for gpu, count in counts.items() if count >= STRIKES))
+        return tuple(gpu for gpu, models in self.accused_gpus.items() if not common_models(models))
 
     @property
     def closed_gpus(self) -> frozenset[int]:

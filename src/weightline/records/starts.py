@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from weightline.records.base import Data, OpenEnum, Stamp
 from weightline.records.limits import MAX_SPEC_BYTES
 from weightline.records.loads import Goal, Wanted
-from weightline.records.names import copy_name, part_of, shown, version_of
+from weightline.records.names import copy_name, model_of, part_of, shown, version_of
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.versions import Terms
 
@@ -114,6 +114,10 @@ class StartSpec(Data):
         if not self.with_versions:
             return (main,)
         return tuple(dict.fromkeys((main, *self.with_versions.values())))
+
+    @property
+    def models(self) -> tuple[str, ...]:
+        return tuple(map(model_of, (self.version, *self.with_versions.values())))
 
     @property
     def replica_gpus(self) -> int:

@@ -5,6 +5,7 @@ The seed chooses the simulation. `CommitChecker` sees to it that no start gets w
 
 import asyncio
 from collections import Counter
+from collections.abc import Callable
 
 from tests.support.agent.fake_agent import manifest_of
 from tests.support.simulation.nodes import GPUS, Machine
@@ -15,15 +16,16 @@ from weightline.records import commands
 from weightline.records.machines import Duty
 from weightline.records.starts import Start, StartSpec, State
 
-BAD, GOOD = (manifest_of(f"{name}:1", **{name: MB}) for name in ("bad", "good"))
+BAD, GOOD, OTHER = (manifest_of(f"{name}:1", **{name: MB}) for name in ("bad", "good", "other"))
 
 
 def _with_hardware(kind: type[World]) -> type[World]:
     class WithHardware(kind):
         async def _autoscale(self) -> None:
-            for manifest in (BAD, GOOD):
+            for manifest in (BAD, GOOD, OTHER):
                 await self._insist(commands.SaveVersion(manifest, gpus=1, warm=0))
             self._bad_gpus: set[tuple[str, int]] = set()
+            self._bad_model_fails: Callable[[Start], bool] = lambda _: True
             for machine in self.machines:
                 machine.agent.breaks = self._breaks
             faults = map(self._now_and_then, (self._break_gpu, self._cordon_gpu, self._kill_drive))
@@ -31,7 +33,9 @@ def _with_hardware(kind: type[World]) -> type[World]:
 
         def _breaks(self, start: Start) -> bool:
             is_on_bad_gpu = any((start.machine, gpu) in self._bad_gpus for gpu in start.gpus)
-            if breaks := is_on_bad_gpu or start.spec.version == BAD.version:
+            if breaks := is_on_bad_gpu or (
+                start.spec.version == BAD.version and self._bad_model_fails(start)
+            ):
                 self.referee.harmed.add(start.machine)
             return breaks
 
@@ -75,23 +79,36 @@ def _with_hardware(kind: type[World]) -> type[World]:
             # A flaky disk may have left others with no room, until their failed removals are tried again.
             roomy = [each for each in self.machines if not each.agent.state.store.evictor.stuck]
             machine, gpu = self.rng.choice(roomy), self.rng.randrange(GPUS)
-            await self._fill(BAD.version, 4)
-            assert not self._set_aside(), "a bad model got good hardware set aside"
-            await self._break_gpu(machine, gpu, lambda: self._fill(GOOD.version, 5))
+            await self._try_bad_models(machine.name, gpu)
+            in_turn = GOOD.version, OTHER.version, GOOD.version, OTHER.version, GOOD.version
+            await self._break_gpu(machine, gpu, lambda: self._fill(*in_turn))
             assert self._set_aside() == [(machine.name, gpu)], "the bad GPU alone was not set aside"
             await self._kill_drive(machine, gpu, lambda: self._await_its_custody(machine.name))
             state = self.referee.state
             await self._until("the store is back", lambda: not state.is_set_aside(machine.name))
             await self._until("its copies are back", self._agree)
 
+        async def _try_bad_models(self, name: str, gpu: int) -> None:
+            """One fails everywhere, and the others leave the very history that bad hardware would."""
+            for self._bad_model_fails in (
+                lambda _: True,
+                lambda start: start.machine == name and gpu in start.gpus,
+                lambda start: start.machine == name,
+            ):
+                for _ in range(4):
+                    await self._fill(BAD.version)
+                    assert not self._set_aside(), "a bad model got good hardware set aside"
+                await self._uncordon()
+
         def _set_aside(self) -> list[tuple[str, int | None]]:
+            """What is closed to any model but the bad one."""
             machines = self.referee.state.machines.values()
-            whole = [(each.name, None) for each in machines if each.set_aside_until]
+            whole = [(m.name, None) for m in machines if m.set_aside_until and m.set_aside_for != ("bad",)]
             return [*whole, *((each.name, gpu) for each in machines for gpu in each.set_aside_gpus)]
 
-        async def _fill(self, version: str, rounds: int) -> None:
-            state, spec = self.referee.state, StartSpec(version, 1)
-            for _ in range(rounds):
+        async def _fill(self, *versions: str) -> None:
+            state = self.referee.state
+            for spec in (StartSpec(version, 1) for version in versions):
                 key, count = self.rng.randbytes(8).hex(), GPUS * len(self.machines)
                 starts = (await self._insist(commands.CreateStarts(key, spec, count))).starts
                 await self._until(
@@ -104,7 +121,7 @@ def _with_hardware(kind: type[World]) -> type[World]:
         async def _await_its_custody(self, name: str) -> None:
             state = self.referee.state
             await self._until("the store is set aside", lambda: state.is_set_aside(name))
-            await self._fill(GOOD.version, 1)
+            await self._fill(GOOD.version)
             await self._until("its custody moves", lambda: not state.custody_on.get(name))
 
     return WithHardware

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.liveness import some_of
-from weightline.records.machines import STRIKES, Machine, Strike
+from weightline.records.machines import STRIKES, Machine, Strike, common_models
 from weightline.records.reasons import Code
 from weightline.records.starts import Start, StartSpec, State
 
@@ -32,6 +32,7 @@ MOST_UNPROVEN = 24
 MOST_DOUBTED = 32
 """If more machines have GPUs in doubt, the fault is not theirs."""
 MACHINES_A_SWEEP = 100
+MOST_NOTICES = 10
 SERVER_FAULTS = (Code.SERVER_EXITED, Code.NOT_READY)
 
 Release = str
@@ -56,13 +57,16 @@ class _Record:
 class FaultyMachines:
     """A GPU or a machine is set aside after three failures in a row of releases that run elsewhere.
 
+    If one model had a part in all those failures, it may be the one at fault, so no other model loses
+    anything: the machine is set aside for that model alone, and the GPU is only named and used last.
+
     A GPU's strikes are committed, since they gather over hours. A machine's come within moments.
     """
 
     def __init__(self, cache: SchedulerCache) -> None:
         self._cache = cache
         self._releases: dict[Release, _Record] = {}
-        self._strikes: dict[str, list[tuple[Release, tuple[int, ...]]]] = {}
+        self._strikes: dict[str, list[Strike]] = {}
         self._set_aside: dict[str, float] = {}
         """Since when, in working seconds, so that no step of a clock changes how long it lasts."""
         self._struck: dict[str, None] = {}
@@ -121,7 +125,8 @@ class FaultyMachines:
         (failed_on := self._record(start.spec).failed_on).pop(machine, None)
         failed_on[machine] = self._cache.now
         strikes = self._strikes.setdefault(machine, [])
-        strikes.append((_release(start.spec), gpus))
+        models = start.spec.models if start.placed_at else ()  # Before that, it is the disk that fails.
+        strikes.append(Strike(gpus, self._cache.now, _release(start.spec), models=models))
         del strikes[: -4 * STRIKES]
 
     def sweep(self, machines_alive: int) -> None:
@@ -136,22 +141,42 @@ class FaultyMachines:
         for name in list(self._set_aside)[:-most]:
             cache.write(replace(machines[name], set_aside_until=0.0))
         for name, strikes in list(self._strikes.items()):
-            blamed = [gpus for release, gpus in strikes if self._works_elsewhere(release, name)]
-            if len(blamed) >= STRIKES and len(self._set_aside) < most and _blames(machines[name], blamed):
+            blamed = [each for each in strikes if self._works_elsewhere(each.release, name)]
+            if len(blamed) < STRIKES or not _blames(machines[name], [each.gpus for each in blamed]):
+                continue
+            if name in self._set_aside or len(self._set_aside) < most:
+                earlier = [machines[name].set_aside_for] if name in self._set_aside else []
+                only, until = common_models([*earlier, *(s.models for s in blamed)]), cache.now + SET_ASIDE_S
                 del self._strikes[name]
-                cache.write(replace(machines[name], set_aside_until=cache.now + SET_ASIDE_S))
+                self._set_aside.pop(name, None)
+                cache.write(replace(machines[name], set_aside_until=until, set_aside_for=only))
         for name in list(islice(self._struck, MACHINES_A_SWEEP)):
             self._struck[name] = self._struck.pop(name)
             self._review_gpus(name, max(1, machines_alive * machines[name].spec.gpus // 3))
 
     def notices(self) -> list[str]:
         gpus = [f"GPU {gpu} of {name}" for name, gpus in self._gpus_aside.items() for gpu in gpus]
-        return [
-            f"no starts go to {some_of(names)} for {period}, since servers that run elsewhere fail there; "
-            "see why with `weightline starts`, and end this sooner with `weightline uncordon`"
-            for names, period in ((self._set_aside, "ten minutes"), (gpus, "up to a day"))
-            if names
+        machines = self._cache.state.machines
+        groups: dict[str, list[str]] = {}
+        for name in self._set_aside:
+            only = " or ".join(machines[name].set_aside_for)
+            groups.setdefault(f"starts of {only}" if only else "starts", []).append(name)
+        closed = [(starts, names, "ten minutes") for starts, names in groups.items()]
+        accused = [
+            f"GPU {gpu} of {name}"
+            for name in self._doubted
+            for gpu in machines[name].accused_gpus
+            if gpu not in self._gpus_aside.get(name, ())
         ]
+        return [
+            f"no {starts} go to {some_of(names)} for {period}, since servers that run elsewhere fail there; "
+            "see why with `weightline starts`, and end this sooner with `weightline uncordon`"
+            for starts, names, period in (*closed[:MOST_NOTICES], ("starts", gpus, "up to a day"))
+            if names
+        ] + [
+            f"one model keeps failing on {some_of(accused)} but runs elsewhere, so starts go there last; "
+            "see why with `weightline starts`, and if the hardware is at fault, use `weightline cordon`"
+        ] * bool(accused)
 
     def _review_gpus(self, name: str, most_aside: int) -> None:
         cache = self._cache
@@ -264,9 +289,12 @@ class FaultyMachines:
         is_telling = not is_blurred and lived_s < LONGEST_LIFE_S
         release = _release(start.spec) if is_telling else ""
         at = start.placed_at if is_telling else cache.now
-        new = Strike(tuple(sorted(gpus)), at, release, min(lived_s, LONGEST_LIFE_S))
+        new = Strike(tuple(sorted(gpus)), at, release, min(lived_s, LONGEST_LIFE_S), models=start.spec.models)
         new = replace(new, follows_proof=any(each.proven for each in _same_as(new, machine)))
         self._record(start.spec).successes -= bool(is_telling and start.running_at)
+        accused = machine.accused_gpus
+        if all(gpu in accused and common_models([*accused[gpu], new.models]) for gpu in gpus):
+            return  # It is no news, and such a GPU stays in use, so its strikes would have no end.
         strikes = sorted((*machine.strikes, new), key=lambda each: not each.proven)
         proven = sum(each.proven for each in strikes)
         cache.write(replace(machine, strikes=(*strikes[:proven], *strikes[proven:][-MOST_UNPROVEN:])))
@@ -287,7 +315,7 @@ class FaultyMachines:
                 del record.failed_on[new.machine]
                 release = _release(new.spec)
                 for strikes in self._strikes.values():
-                    strikes[:] = (each for each in strikes if each[0] != release)
+                    strikes[:] = (each for each in strikes if each.release != release)
             self._strikes.pop(new.machine, None)
 
     def _machine_changed(self, old: Machine | None, new: Machine | None) -> None:

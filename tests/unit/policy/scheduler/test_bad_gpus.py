@@ -1,5 +1,8 @@
 """A GPU on which servers keep failing is set aside, as is one that is cordoned, and the rest go on."""
 
+from itertools import cycle, islice
+from random import Random
+
 import pytest
 from msgspec.structs import replace
 
@@ -9,6 +12,8 @@ from weightline.records import commands
 from weightline.records.machines import Duty, Inventory
 from weightline.records.reasons import Code
 from weightline.records.starts import Start, StartSpec, State
+
+TWO_MODELS = ("a:1", "b:1")
 
 
 def fleet_of(machines: int, gpus: int = 4) -> Fleet:
@@ -28,10 +33,10 @@ def stop(fleet: Fleet, starts: list[Start]) -> None:
     fleet.run(1)
 
 
-def churn(fleet: Fleet, rounds: int, wait_s: float = 0) -> None:
-    """Fills every GPU, and empties them again."""
-    for _ in range(rounds):
-        starts = ask(fleet, sum(each.spec.gpus for each in fleet.catalog.machines.values()))
+def churn(fleet: Fleet, rounds: int, wait_s: float = 0, versions: tuple[str, ...] = ("a:1",)) -> None:
+    """Fills every GPU, and empties them again. The versions take turns."""
+    for version in islice(cycle(versions), rounds):
+        starts = ask(fleet, sum(each.spec.gpus for each in fleet.catalog.machines.values()), version)
         fleet.run(wait_s)
         stop(fleet, starts)
 
@@ -54,7 +59,7 @@ def struck() -> Fleet:
     """GPU 3 of m0 is set aside."""
     fleet = fleet_of(3)
     fleet.breaks = on_bad_gpu
-    churn(fleet, 4)
+    churn(fleet, 4, versions=TWO_MODELS)
     return fleet
 
 
@@ -62,8 +67,8 @@ def struck() -> Fleet:
 def test_a_bad_gpu_is_set_aside_and_named_although_leaders_change_and_the_rest_go_on(lives_s):
     fleet = fleet_of(3)
     fleet.breaks = lambda start: on_bad_gpu(start) and (not lives_s or fleet.age_s(start) > lives_s)
-    for _ in range(8):
-        churn(fleet, 1, wait_s=8)
+    for version in 4 * TWO_MODELS:
+        churn(fleet, 1, wait_s=8, versions=(version,))
         fleet.fail_over()
         fleet.run(1)
     assert aside(fleet) == {"m0": (3,)}
@@ -83,16 +88,67 @@ def test_a_machine_whose_only_free_gpu_is_bad_stays_in_use():
     assert ask(fleet)[0].state is State.RUNNING
     assert not aside(fleet), "so far, an outage would explain it as well"
     ask(fleet)
+    assert not aside(fleet) and "GPU 3 of m0" in fleet.scheduler.notices(fleet.now)[0]
+    ask(fleet, version="b:1")
+    stop(fleet, [start for start in starts if start.machine == "m1"][1:2])
+    ask(fleet, version="b:1")
     assert aside(fleet) == {"m0": (3,)}
 
 
 @pytest.mark.parametrize(("machines", "gpus"), [(1, 4), (1, 8), (3, 4)])
-def test_a_bad_gpu_is_set_aside_under_a_deployment_that_fills_the_fleet_at_once(machines, gpus):
+def test_a_bad_gpu_is_named_under_a_deployment_that_fills_the_fleet_at_once(machines, gpus):
     fleet = fleet_of(machines, gpus)
     fleet.breaks = on_bad_gpu
     fleet.scale(StartSpec("a:1", 1), machines * gpus)
     fleet.run(60)
-    assert aside(fleet) == {"m0": (3,)} and len(fleet.running()) == machines * gpus - 1
+    assert not aside(fleet) and len(fleet.running()) == machines * gpus - 1
+    assert "one model keeps failing on GPU 3 of m0 but" in fleet.scheduler.notices(fleet.now)[0]
+    fleet.run(900)
+    assert len(fleet.catalog.machines["m0"].strikes) <= 5 and len(fleet.running()) == machines * gpus - 1
+
+
+BAD_MODELS = {
+    "as a bad GPU would": lambda fleet, start, luck: on_bad_gpu(start),
+    "as a broken machine would": lambda fleet, start, luck: start.machine == "m0",
+    "in 30% of its starts": lambda fleet, start, luck: luck < 0.3,
+    "in 80% of its starts": lambda fleet, start, luck: luck < 0.8,
+    "after a random time": lambda fleet, start, luck: fleet.age_s(start) > 6 * luck,
+    "every other half minute": lambda fleet, start, luck: fleet.launched_s[start.name] // 30 % 2 == 1,
+}
+
+
+@pytest.mark.parametrize("as_draft", [False, True])
+@pytest.mark.parametrize("how", BAD_MODELS)
+def test_however_one_model_fails_another_can_have_every_gpu(how, as_draft):
+    """Its tags count as one, and so do the models that are started with it."""
+    fleet, rng, luck = fleet_of(3), Random(0), {}
+    fleet.publish("bad:1", "bad:2")
+    fleet.breaks = lambda start: (
+        start.spec.version != "c:1"
+        and BAD_MODELS[how](fleet, start, luck.setdefault(start.name, rng.random()))
+    )
+    for version, bad in 6 * (("a:1", "bad:1"), ("b:1", "bad:2")):
+        spec = {"version": version, "with_versions": {"draft": bad}} if as_draft else {"version": bad}
+        stop(fleet, ask(fleet, 12, **spec))
+        assert not any(machine.set_aside_gpus for machine in fleet.catalog.machines.values())
+        assert not any(map(fleet.catalog.is_set_aside, fleet.catalog.machines))
+    assert fleet.ended.keys() & luck.keys()
+    assert [start.state for start in ask(fleet, 12, "c:1")] == 12 * [State.RUNNING]
+
+
+def test_a_broken_machine_is_set_aside_for_the_model_that_fails_there_and_then_for_all():
+    fleet = fleet_of(3)
+    fleet.breaks = lambda start: start.machine == "m0"
+    churn(fleet, 1)
+    fleet.fail_over()
+    fleet.run(1)
+    assert fleet.scheduler.notices(fleet.now)[0].startswith("no starts of a go to m0 for ten minutes")
+    starts = ask(fleet, 12)
+    assert [start.state for start in starts] == 8 * [State.RUNNING] + 4 * [State.REFUSED]
+    stop(fleet, starts)
+    churn(fleet, 1, versions=("b:1",))
+    assert fleet.scheduler.notices(fleet.now)[0].startswith("no starts go to m0 for ten minutes")
+    assert ask(fleet, 1, "c:1", machine="m0")[0].state is State.REFUSED
 
 
 def test_a_model_that_has_failed_on_good_gpus_before_blames_no_gpu_or_machine():
@@ -189,7 +245,7 @@ def test_at_most_a_third_of_the_gpus_are_set_aside(monkeypatch):
     monkeypatch.setattr(faulty, "WITNESSES_A_FAILURE", 0)
     fleet = fleet_of(3)
     fleet.breaks = lambda start: start.gpus[0] >= 2
-    churn(fleet, 8)
+    churn(fleet, 8, versions=TWO_MODELS)
     assert sum(len(machine.set_aside_gpus) for machine in fleet.catalog.machines.values()) == 4
 
 

@@ -112,6 +112,10 @@ class Fleet:
     def mask(self, machines: Iterable[str]) -> Mask:
         return sum([self.by_name[name].bit for name in set(machines) if name in self.by_name])
 
+    def set_aside_for(self, spec: StartSpec) -> Mask:
+        """The machines that take other models, but not this one."""
+        return reduce(or_, [self.having("set aside", model) for model in spec.models])
+
     def remove(self, host: MachineEntry) -> None:
         """Frees the bit of a machine that nothing refers to any more."""
         del self.by_name[host.name], self.hosts[host.bit.bit_length() - 1]
@@ -129,6 +133,8 @@ class Fleet:
                 self.alive ^= host.bit
                 self.size += sign
                 self.disk_bytes += sign * described.spec.disk_bytes
+                for model in described.set_aside_for if described.set_aside_until else ():
+                    self._toggle(("set aside", model), host.bit)
         closed, host.closed_gpus = (
             host.closed_gpus,
             sum(1 << i for i in machine.closed_gpus) if machine else 0,
@@ -223,7 +229,7 @@ class Fleet:
                         self.thinned[version] = None
 
     def having(self, *trait: str | int | None) -> Mask:
-        """The machines with one of the traits that `_traits` lists."""
+        """The machines with one of the traits that `_traits` lists, or that are set aside for a model."""
         return self._traits.get(trait, 0)
 
     def racks(self, machines: Mask) -> Iterator[Mask]:

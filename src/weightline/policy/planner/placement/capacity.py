@@ -86,7 +86,7 @@ class Capacity:
             need = min((self._needs.for_rank(need, rank) for rank in ranks), key=Need.room_bytes)
         pinned = host.pinned_without(leaving)
         roomy = fleet.has_room(host, need.versions) or host.has_room(need.versions, pinned)
-        if not (roomy and need.possible & fleet.usable & host.bit):
+        if not (roomy and filters.passing(fleet, need, (filters.USABLE,)) & host.bit):
             return 0
         if not need.gpus:
             return MAX_REPLICAS

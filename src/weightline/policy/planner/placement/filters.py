@@ -35,6 +35,7 @@ class Need(NamedTuple):
     doomed: frozenset[str] = frozenset()
     """The replicas that those members preempt, while none of them is booked."""
     standby: bool = False
+    set_aside: Mask = 0
 
     def room_bytes(self) -> int:
         return self.version.room_bytes
@@ -117,7 +118,8 @@ def _why_unusable(host: MachineEntry, need: Need) -> str:
         return f"is {machine.duty}"
     if host.has_failed_store:
         return "is set aside, since its store has failed"
-    return "is set aside" if machine.set_aside_until else "is silent or still reconciling"
+    is_aside = machine.set_aside_until and (need.set_aside & host.bit or not machine.set_aside_for)
+    return "is set aside" if is_aside else "is silent or still reconciling"
 
 
 def with_gpus(fleet: Fleet, need: Need, gpus: int) -> Mask:
@@ -223,7 +225,7 @@ LASTING = (
 """The rules that a start cannot come to pass by waiting."""
 USABLE = Rule(
     Code.NO_CAPACITY,
-    lambda fleet, need: fleet.usable,
+    lambda fleet, need: without(fleet.usable, need.set_aside) if need.set_aside else fleet.usable,
     lambda fleet, need: f"no {_suited_machine(fleet, need)} is taking work; see `weightline machines`",
     _why_unusable,
 )

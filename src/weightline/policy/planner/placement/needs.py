@@ -34,7 +34,9 @@ class Needs:
                 return Reason(Code.UNKNOWN_VERSION, f"{unknown[0]} is not a saved version")
             gpus = self._state.versions[spec.version].gpus if spec.gpus is None else spec.gpus
             versions = tuple(map(self._index.version, spec.versions))
-            need = Need(versions, spec, gpus, self._fleet.registered)
+            need = Need(
+                versions, spec, gpus, self._fleet.registered, set_aside=self._fleet.set_aside_for(spec)
+            )
             if spec.part is None and spec.machines:
                 # A replica in parts is judged by the largest, since no machine needs room for the whole.
                 need = max(self.of_ranks(need), key=Need.room_bytes)._replace(spec=spec)

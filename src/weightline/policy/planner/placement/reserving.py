@@ -143,7 +143,7 @@ class Reserving:
         """The machines that it has in sight, where enough others stay that may yet empty or answer again."""
         fleet = self._fleet
         away = (fleet.hosts[i] for i in members(without(need.possible & fleet.staying, fleet.usable)))
-        able = need.possible & fleet.usable
+        able = filters.passing(fleet, need, (filters.USABLE,))
         able |= sum(host.bit for host in away if host.record and host.record.duty is Duty.ACTIVE)
         scopes = fleet.racks(able) if need.spec.same else [able]
         in_sight = (scope & hopeful for scope in scopes if scope.bit_count() >= size)

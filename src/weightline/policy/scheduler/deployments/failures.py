@@ -286,7 +286,7 @@ class Failures:
         in_use = [
             count
             for name, count in failed_on.items()
-            if name not in deployment.unsound and not state.is_set_aside(name)
+            if name not in deployment.unsound and not state.is_set_aside(name, deployment.spec.models)
         ]
         # Failures on several machines are the release's, but one broken machine must not tip the balance.
         blamed = sum(in_use) - max(in_use) + 1 if len(in_use) >= HALT_AFTER_FAILURES else 0
