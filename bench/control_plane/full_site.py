@@ -4,11 +4,9 @@ The machines are light agents whose disks are 90% full, with about 100 copies ea
 have. The cases build on each other, so what `deploy` and `attach` start keeps running.
 """
 
-import argparse
 import itertools
 import json
 import math
-import signal
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -16,13 +14,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
 from datetime import UTC, datetime
 from functools import cached_property
-from pathlib import Path
 from random import Random
 from threading import Timer
 
 from bench.control_plane.fleet import Fleet, light_fleet
 from bench.control_plane.light_agent import DISK_BYTES
-from bench.control_plane.measuring import STARTS_PER_S, Figures, profile, show
+from bench.control_plane.measuring import STARTS_PER_S, Figures, parse_options, profile, show
 from bench.control_plane.traffic import LEAD_S, send
 from weightline.client import State
 from weightline.client.catalog import CatalogClient
@@ -193,6 +190,8 @@ def _recover(fleet: FullFleet, figures: Figures, began: float) -> None:
     fleet.await_first_start()
     figures["first_start_s"] = round(time.monotonic() - began, 1)
     fleet.wait_until_ready(300)
+    fleet.wait_until(lambda status: all(each.state == "voting" for each in status.controllers), 300)
+    figures["all_voting_s"] = round(time.monotonic() - began, 1)
     figures["running"] = fleet.client.status().starts.get("running", 0)
 
 
@@ -208,16 +207,7 @@ CASES: dict[str, Callable[[FullFleet, Figures], None]] = {
 
 
 def main() -> None:
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", help=", ".join(CASES))
-    parser.add_argument("--machines", type=int, default=2_000)
-    parser.add_argument("--versions", type=int, default=70_000)
-    parser.add_argument("--controllers", type=int, default=3)
-    parser.add_argument("--seed", type=int, default=int(time.time()))
-    parser.add_argument("--logs", type=Path, help="keep the nodes' logs in this folder")
-    parser.add_argument("--profile", type=Path, help="leave each case's profiles in this folder")
-    options = parser.parse_args()
+    options = parse_options(__doc__, CASES, machines=2_000, versions=70_000, controllers=3)
     sizes = options.machines, options.versions, options.controllers
     with light_fleet(*sizes, options.seed, options.logs, kind=FullFleet) as fleet:
         for name, case in [("join", join), *((name, CASES[name]) for name in options.cases or CASES)]:

@@ -1,16 +1,12 @@
 """The control plane at full size: `python -m bench.control_plane.load --machines 10000 [CASE...]`."""
 
-import argparse
-import signal
-import time
 from collections.abc import Callable
 from contextlib import nullcontext
 from functools import partial
-from pathlib import Path
 
 from bench.control_plane import calm, storms
 from bench.control_plane.fleet import Fleet, light_fleet
-from bench.control_plane.measuring import Figures, profile, show
+from bench.control_plane.measuring import Figures, parse_options, profile, show
 
 CASES: dict[str, Callable[[Fleet], Figures]] = {
     "balance": calm.balance,
@@ -43,16 +39,7 @@ CASES: dict[str, Callable[[Fleet], Figures]] = {
 
 
 def main() -> None:
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", help=", ".join(CASES))
-    parser.add_argument("--machines", type=int, default=10_000)
-    parser.add_argument("--versions", type=int, default=20_000)
-    parser.add_argument("--controllers", type=int, default=5)
-    parser.add_argument("--seed", type=int, default=int(time.time()))
-    parser.add_argument("--logs", type=Path, help="keep the nodes' logs in this folder")
-    parser.add_argument("--profile", type=Path, help="leave each case's profiles in this folder")
-    options = parser.parse_args()
+    options = parse_options(__doc__, CASES, machines=10_000, versions=20_000, controllers=5)
     cases = [(name, CASES[name]) for name in options.cases or CASES]
     with light_fleet(
         options.machines, options.versions, options.controllers, options.seed, options.logs

@@ -1,12 +1,13 @@
 """What the cases share."""
 
+import argparse
 import json
 import signal
 import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
@@ -20,6 +21,18 @@ from bench.control_plane.fleet import Fleet
 Figures = dict[str, object]
 STARTS_PER_S = 200
 SCRAPE_S = 2.0
+
+
+def parse_options(description: str, cases: Iterable[str], **sizes: int) -> argparse.Namespace:
+    """It also lets SIGTERM unwind the run, so that the cluster is taken down."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("cases", nargs="*", help=", ".join(cases))
+    for name, default in (sizes | {"seed": int(time.time())}).items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--logs", type=Path, help="keep the nodes' logs in this folder")
+    parser.add_argument("--profile", type=Path, help="leave each case's profiles in this folder")
+    return parser.parse_args()
 
 
 def show(case: str, figures: Figures) -> None:
