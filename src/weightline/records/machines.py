@@ -1,7 +1,6 @@
 """A machine, and the copies that it holds."""
 
-from collections.abc import Iterable
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from enum import StrEnum
 from sys import intern
 
