@@ -8,7 +8,7 @@ from weightline.policy.sites.membership import are_linked, own_site
 from weightline.policy.state import Transition
 from weightline.records.sites import Invitation, Site
 from weightline.sites.calls import Calls
-from weightline.sites.holdings import Holdings
+from weightline.sites.holdings import SiteCopies
 from weightline.sites.home import Home
 from weightline.sites.joining import Joining
 from weightline.sites.links import Link, Links
@@ -47,7 +47,7 @@ class Sites:
         self.on_reminder: Callable[[Reminder], None] = lambda _: None
         self._calls = Calls(home, links)
         self._roster = Roster(home, links)
-        self._holdings = Holdings(home.catalog.state, summaries)
+        self._holdings = SiteCopies(home.catalog.state, summaries)
         self._reach, self._reach_s = Reach({}), 0.0
         self._term: tuple[tuple[int, int], bool] | None = None
         self._named = asyncio.Event()

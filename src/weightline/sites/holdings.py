@@ -15,7 +15,7 @@ from weightline.sites.summaries import Summaries
 _SHARDS = [f"held/{number:x}" for number in range(256)]
 
 
-class Holdings:
+class SiteCopies:
     def __init__(self, state: CatalogState, summaries: Summaries) -> None:
         self._state = state
         self._summaries = summaries

@@ -11,7 +11,7 @@ MOST_STARTS = 2_000
 """In one message, other than a share."""
 
 
-class Held(Data):
+class SealedSplit(Data):
     """A `Split` in MessagePack, and the asker's seal if it is for a guest."""
 
     split: bytes
@@ -19,7 +19,7 @@ class Held(Data):
 
 
 class Take(Data):
-    held: Held
+    held: SealedSplit
     share: int
     generation: int
     stopped: tuple[str, ...] = ()
@@ -65,7 +65,7 @@ class Recall(Data):
 
 
 class Recalled(Data):
-    held: tuple[Held, ...]
+    held: tuple[SealedSplit, ...]
     next: str | None
     claimed: dict[str, str] = {}
     """On a guest's last page, as in `Dealings`."""

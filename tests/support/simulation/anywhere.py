@@ -276,7 +276,7 @@ class AnywhereRun:
         body, ids = request.body, (f"s-{'0' * 19}-{request.site.name}",)
         spec = starts.spec_of(body)
         forged = Split(ids[0], body.key, spec, body.regions, ids, 0.0, 1, (Share("c", ids, 1),))
-        return replace(truth, held=(shares.Held(msgpack.encode(forged), b"seal"),))
+        return replace(truth, held=(shares.SealedSplit(msgpack.encode(forged), b"seal"),))
 
     # Calm
 

@@ -10,7 +10,7 @@ from weightline.records.sites import Site
 from weightline.sites import Topic
 from weightline.sites.fleet import TICK_S
 from weightline.sites.flows import FLOWS, Flows
-from weightline.sites.holdings import Holdings
+from weightline.sites.holdings import SiteCopies
 from weightline.sites.links import Links
 from weightline.sites.messages import Beat, Summary
 from weightline.sites.summaries import MOST_BYTES, Summaries
@@ -30,7 +30,7 @@ class Leader:
         home.monotonic = home.awake_s = lambda: self.now
         self.links = Links(home)
         self.summaries = Summaries(home, self.links)
-        self.holdings = Holdings(self.state, self.summaries)
+        self.holdings = SiteCopies(self.state, self.summaries)
         if name == "s0":
             self.other = Leader("s1", sites)
             for site in list(known)[1:]:

@@ -39,7 +39,7 @@ _Step = tuple[int, int, int, int]
 """An operation, how many steps it skips if true and if false, and its operand."""
 
 
-class Hold:
+class ReadBlocker:
     """Applies to this thread, and to the threads and processes that it starts from now on."""
 
     def __init__(self, on_change: "Callable[[bool], None]", allows_rings: bool = False) -> None:
@@ -95,7 +95,7 @@ def can_hold() -> bool:
 
     def attempt() -> None:
         try:
-            os.close(Hold(lambda _: None).listener)
+            os.close(ReadBlocker(lambda _: None).listener)
             worked.append(True)
         except OSError:
             return

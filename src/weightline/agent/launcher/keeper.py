@@ -22,7 +22,7 @@ import warnings  # noqa: F401  (`execvpe` imports it, by when the root has no li
 from weightline.agent import kernel
 from weightline.agent.launcher import confinement, launch_records, mounting, ties
 from weightline.agent.launcher.allow_list import Unhideable
-from weightline.agent.launcher.direct_reads import Hold
+from weightline.agent.launcher.direct_reads import ReadBlocker
 from weightline.agent.launcher.hook_calls import HookCaller
 from weightline.agent.launcher.keeper_record import (
     CANNOT_LAUNCH,
@@ -139,7 +139,7 @@ class _Parent:
         self._failure = b""
         self._private: PrivateCopy | None = None
         self._private_folder: str | None = None
-        self._hold: Hold | None = None
+        self._hold: ReadBlocker | None = None
         self._is_paused = False
         self._ties: set[tuple[Key | None, int]] = set()
         self._root: Upkeep | None = None
@@ -199,7 +199,9 @@ class _Parent:
             if not self._private:
                 mounting.begin_mounts()
             if self._launch_spec.holds_direct_reads:
-                self._hold = Hold(lambda waits: self._note(reads_wait=waits), self._launch_spec.allows_rings)
+                self._hold = ReadBlocker(
+                    lambda waits: self._note(reads_wait=waits), self._launch_spec.allows_rings
+                )
         except OSError as error:
             return error
         return None

@@ -5,7 +5,7 @@ from itertools import islice
 
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.policy.scheduler.handover import Handover, Holders
+from weightline.policy.scheduler.handover import CustodyReports, Handover
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.records.catalog import Deletion
 from weightline.records.custody import Custody, CustodyReport
@@ -39,7 +39,7 @@ class Custodies:
         cache.listen(Machine, self._machine_changed)
 
     def _reset(self) -> None:
-        self._holders = Holders({}, set(), self._racks, defaultdict(dict), defaultdict(dict))
+        self._holders = CustodyReports({}, set(), self._racks, defaultdict(dict), defaultdict(dict))
         self._due: dict[str, None] = {}
         self._unseen: dict[str, None] = {}
         """The versions that this term has yet to look at. They give way to those with news."""

@@ -24,7 +24,7 @@ MOST_COMPARED = 24
 MOST_OF_A_RACK = 8
 
 
-class Holders(NamedTuple):
+class CustodyReports(NamedTuple):
     """What the machines that are heard have said of custody."""
 
     reports: dict[str, CustodyReport]
@@ -41,7 +41,7 @@ class Holders(NamedTuple):
 class Handover:
     """One look at one version's custody."""
 
-    def __init__(self, cache: SchedulerCache, holders: Holders, version: Version) -> None:
+    def __init__(self, cache: SchedulerCache, holders: CustodyReports, version: Version) -> None:
         self.searched = 0
         """How many holders it has looked at."""
         self._cache, self._state, self._known, self._version = cache, cache.state, holders, version

@@ -103,7 +103,7 @@ class Courier:
 
     async def _take_of(self, plan: Split, number: int, stopped: tuple[str, ...] = ()) -> shares.Take:
         await self.make_secret()
-        held = shares.Held(encoded := msgpack.encode(plan), _seal(self._secret, encoded))
+        held = shares.SealedSplit(encoded := msgpack.encode(plan), _seal(self._secret, encoded))
         has_lapsed = abs(self._core.now() - plan.created_at) > LAPSES_S
         team = self._state.teams.get(team_asking(plan.spec, self._state.teams))
         return shares.Take(held, number, self._catalog.generation, stopped, has_lapsed, team)
@@ -184,10 +184,10 @@ class Courier:
             await self._core.recovery.try_to_secure()
         return True
 
-    async def _proved(self, all_held: Sequence[shares.Held]) -> list[shares.Held]:
+    async def _proved(self, all_held: Sequence[shares.SealedSplit]) -> list[shares.SealedSplit]:
         """Those with a seal of this site's. The restore may have lost its secret, which is a lasting fact."""
 
-        def sealed(lists: Iterable[Lasting]) -> list[shares.Held]:
+        def sealed(lists: Iterable[Lasting]) -> list[shares.SealedSplit]:
             secrets = {secret for facts in lists for site, secret in facts.seals if site == self._site}
             return [
                 held

@@ -182,7 +182,7 @@ class Hosting:
         held, size, last = [], 0, None
         for request in await self._catalog.scan(Request, recall.after, RECALLED_AT_ONCE, prefix=prefix):
             if size < RECALLED_BYTES:
-                held += [msgpack.decode(request.held, type=shares.Held)] if request.held else []
+                held += [msgpack.decode(request.held, type=shares.SealedSplit)] if request.held else []
                 size, last = size + len(request.held), request.name
         return shares.Recalled(tuple(held), last) if last else self._live_after(sender, "")
 
@@ -200,7 +200,7 @@ class Hosting:
             for s in nsmallest(RECALLED_AT_ONCE, later, key=lambda start: start.name)
             for share in [Share(self._own.name, (s.name,), 0)]
         ]
-        held = tuple(shares.Held(msgpack.encode(plan)) for plan in plans)
+        held = tuple(shares.SealedSplit(msgpack.encode(plan)) for plan in plans)
         return shares.Recalled(held, _LIVE + plans[-1].name if plans else None)
 
 

@@ -17,10 +17,10 @@ from weightline.policy.planner.placement.needs import Needs
 from weightline.records.starts import Start, StartSpec, State
 
 PERIOD_S = 30.0
-"""Shares last this long, unless the number of free GPUs changes by `_UPHEAVAL`."""
+"""Shares last this long, unless the number of free GPUs changes by `_LARGE_CHANGE`."""
 _PAUSE_S = 120.0
 """While GPUs are short, a version whose standby has given way gets no new one for so long."""
-_UPHEAVAL = 0.25
+_LARGE_CHANGE = 0.25
 _LAUNCH_SHARE = 0.55
 _FEW_GPUS = 64
 """Only this share of the free GPUs, or so many, go to new standbys. Most starts then find idle ones."""
@@ -74,8 +74,8 @@ class Sharing:
         """Until the next division, a new deployment may have what is idle, and any may keep more replicas."""
         if abs(now - self._looked_at) >= 1:
             self._looked_at, free = now, self._fleet.slots(self._fleet.usable, 1)
-            is_upheaval = abs(free - self._free_gpus) > _UPHEAVAL * max(free, self._free_gpus)
-            if is_upheaval or abs(now - self._divided_at) >= PERIOD_S:
+            has_changed = abs(free - self._free_gpus) > _LARGE_CHANGE * max(free, self._free_gpus)
+            if has_changed or abs(now - self._divided_at) >= PERIOD_S:
                 self._divided_at, self._free_gpus = now, free
                 self._withheld = dict(self._divide(list(self._bids(claims(), now))))
                 self._gave_way_at = {v: at for v, at in self._gave_way_at.items() if self.pauses(v, now)}

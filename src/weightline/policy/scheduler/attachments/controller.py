@@ -33,7 +33,7 @@ LOADS_PER_STEP = 5_000
 """Of those that a new leader hears of, with nothing amiss."""
 HANDOVER_S = 60.0
 """The longest that a replica's stop waits for others to load what it has."""
-REPRIEVE_S = 3.0
+CANCEL_AFTER_S = 3.0
 """A handover is called off once its deployment has not asked for the stop for so long."""
 SPARED_S = 5.0
 """How often an attachment that is kept from a replica asks again."""
@@ -189,8 +189,8 @@ class Attachments:
             replica = self._state.starts.get(id)
             if replica and replica.is_serving and self._is_handed_over(replica):
                 self.on_handover(replica)
-            is_reprieved = now_s > self._unwanted_since_s.get(id, now_s) + REPRIEVE_S
-            if replica is None or is_reprieved or now_s > since_s + 2 * HANDOVER_S:
+            is_cancelled = now_s > self._unwanted_since_s.get(id, now_s) + CANCEL_AFTER_S
+            if replica is None or is_cancelled or now_s > since_s + 2 * HANDOVER_S:
                 del leaving[id]
                 if replica:
                     self._offer(replica)
