@@ -86,14 +86,21 @@ class Purge:
             hashes = await uses.read_hold(self._bucket, hold, size)
         await uses.drop_hold(self._bucket, hold, hashes or ())
 
+    async def holds_on(self, hashes: Collection[str], known: Collection[str] = ()) -> dict[str, set[int]]:
+        """Each hold on some of these files, with the `hash` of those. It skips the `known` folders."""
+        holds = await holds_of(self._bucket, await uses.users_of(self._bucket, hashes) if hashes else ())
+        unknown, wanted = (
+            [key for key in holds if key.rpartition("/")[0] not in known],
+            set(map(hash, hashes)),
+        )
+        held = await in_parallel(lambda key: self._held_by(key, holds[key]), unknown)
+        return {
+            key: some for key, each in zip(unknown, held, strict=True) if (some := wanted.intersection(each))
+        }
+
     async def _unheld(self, copies: list[StoredCopy], known: set[str]) -> list[StoredCopy]:
-        users = await uses.users_of(self._bucket, {copy.sha256 for copy in copies}) if copies else ()
-        holds = await holds_of(self._bucket, users)
-        unknown = [(key, size) for key, size in holds.items() if key.rpartition("/")[0] not in known]
-        free = {hash(copy.sha256) for copy in copies}
-        for held in await in_parallel(lambda hold: self._held_by(*hold), unknown):
-            free.difference_update(held)
-        return [copy for copy in copies if hash(copy.sha256) in free]
+        held = set[int]().union(*(await self.holds_on({copy.sha256 for copy in copies}, known)).values())
+        return [copy for copy in copies if hash(copy.sha256) not in held]
 
     async def _drop_abandoned_holds(self, known: set[str]) -> None:
         """Deletes the old holds of publishes that never claimed their name.

@@ -501,6 +501,13 @@ class Origin:
         with self._writing():
             await uses.enter_all(self.bucket)
 
+    async def needed_among(self, hashes: Collection[str]) -> set[str]:
+        """The SHA-256s that some saved version holds here. A publish that was refused does not count."""
+        holds = await Purge(self.bucket, self.copies, 0.0, self._holds).holds_on(hashes)
+        saved = await self.saved_beyond((), False, among=set(map(layout.name_hash_in, holds)))
+        manifests = (all_stored(each.claim.manifest, each.claim.delta) for each in saved if not each.purged)
+        return {file.sha256 for each in manifests for file in each.files}.intersection(hashes)
+
     async def clear(self, manifest: Manifest, needed: Collection[str]) -> None:
         """A purge that deletes only the version's own files, and of those none that is held or `needed`."""
         await leave_witness(self.bucket)

@@ -39,7 +39,6 @@ class WithMirror(SharedNames):
         self.mirror.delay_s = lambda: self.rng.uniform(0.5, 3) if self.rng.random() < 0.05 else 0.002
         self.fleet.on_controller = self._booted
         self.harmed: set[str] = set()
-        self.harmed_at_origin: set[str] = set()
         self.uploaded: set[str] = set()
         """The keys that publishers wrote to the mirror, perhaps for a version that was then refused."""
         self.round = 0
@@ -109,8 +108,6 @@ class WithMirror(SharedNames):
             copy = layout.copy_at(key)
             if copy and copy.sha256 in held and _has(other, copy.sha256) and self.rng.random() < share:
                 self.harmed.add(copy.sha256)
-                if store is self.store:
-                    self.harmed_at_origin.add(copy.sha256)
                 content = store.objects.pop(key)
                 if self.rng.random() < 0.5:
                     store.objects[key] = bytes(len(content))
@@ -126,13 +123,9 @@ class WithMirror(SharedNames):
         self.counts["cleared"] += sum(key.endswith(".purged") for key in self.mirror.objects)
 
     def _fault_in_stores(self) -> str | None:
-        # A file that the mirror had to clear before the origin was mended from it has no second copy.
-        self.harmed_at_origin = {each for each in self.harmed_at_origin if not _has(self.store, each)}
-        gone = {each for each in self.harmed_at_origin if not _has(self.mirror, each)}
         for name in self._living():
             stores = [self.store, self.mirror] if self._admits_mirror(name) else [self.store]
-            hashes = set(self._hashes(name)).difference(() if self._admits_mirror(name) else gone)
-            if not all(_has(store, each) for store in stores for each in hashes):
+            if not all(_has(store, each) for store in stores for each in self._hashes(name)):
                 return f"a store is not filled or mended: {name}"
         claims = [
             layout.Claim.read(key, data) for key, data in self.store.objects.items() if key.endswith(".json")

@@ -16,7 +16,7 @@ from msgspec import msgpack
 from tests.support.simulation.clusters import simulate_surroundings
 from tests.support.simulation.fleet_stories import _view
 from tests.support.simulation.fleets import SimulatedSite
-from tests.support.simulation.mirrors import REGION, URL, WithMirror
+from tests.support.simulation.mirrors import REGION, URL, WithMirror, _has
 from tests.support.simulation.purge_stories import _cluster, _purge, _save
 from tests.support.simulation.storage import MemoryStore
 from tests.support.simulation.world import play
@@ -143,6 +143,26 @@ async def a_purge_reaches_a_late_mirror_after_the_origin_was_emptied(
     world.store.objects.clear()
     world.mirror.is_away = False
     await asyncio.sleep(60)
+    assert not _copies(world.mirror)
+
+
+@story
+async def a_purge_spares_in_the_mirror_what_another_sites_unmirrored_version_shares(
+    world: WithMirror, a: SimulatedSite
+) -> None:
+    b = await world.fleet.add("b", "us", machines=0)
+    await _save_in_both(world, a)
+    body = VersionBody((world._upload("w", b"m:1"),), warm=0, only_in=("us",))
+    await b.insist(lambda core: versions.save_version(b.api_of(core), "m:2", body, None))
+    await asyncio.sleep(30)
+    _rot(world.store)
+    await _purge(a, "m:1")
+    assert "m:2" not in a.state.versions and _has(world.mirror, body.files[0].sha256)
+    scrub.SCRUB_AFTER_S = 0.0
+    await asyncio.sleep(120)
+    assert _has(world.store, body.files[0].sha256), "the origin is not mended"
+    await _purge(b, "m:2")
+    await asyncio.sleep(30)
     assert not _copies(world.mirror)
 
 

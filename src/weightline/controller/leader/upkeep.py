@@ -418,10 +418,12 @@ class Upkeep:
         ]
 
     async def _clear_in(self, store: Origin, claim: Claim) -> None:
-        """The catalog's versions are spared even if the store has lost their holds."""
+        """Other versions are spared even with no hold there, since their files may have rotted elsewhere."""
         manifest = all_stored(claim.manifest, claim.delta)
-        uses = await self._file_users.of({file.sha256 for file in manifest.files})
+        uses = await self._file_users.of(hashes := {file.sha256 for file in manifest.files})
         needed = {file.sha256 for version, file in uses if version != manifest.version}
+        if self._core.names.are_shared and store is not self._stores:
+            needed |= await self._stores.needed_among(hashes - needed)
         with self._deleting():
             await store.clear(manifest, needed)
 
