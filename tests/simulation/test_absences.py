@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from tests.support.simulation.absence_stories import STORIES
+from tests.support.simulation.absence_stories import OPEN, STORIES
 from tests.support.simulation.running import run
 
 LOOKING_WITHOUT_A_BAR = """
@@ -35,9 +35,22 @@ def test_the_judge_notices_a_purger_that_only_reads_the_marks():
     assert any("AssertionError: a version in use is retired" in failures for _, failures in runs)
 
 
-@pytest.mark.parametrize("story", STORIES)
-def test_the_story_ends_well(story):
+def tell(story: str) -> subprocess.CompletedProcess[str]:
     """In a process of its own, since killed nodes leave suspended coroutines behind."""
     program = f"from tests.support.simulation.absence_stories import tell; tell({story!r})"
-    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    return subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_the_story_ends_well(story):
+    result = tell(story)
     assert result.returncode == 0, result.stderr[:6000]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="nothing shows that the store was set back")
+@pytest.mark.parametrize("story", OPEN)
+def test_a_set_back_that_nobody_can_see_does_no_harm(story):
+    result = tell(story)
+    if result.returncode and f"AssertionError: {OPEN[story][1]}" not in result.stderr:
+        pytest.fail(result.stderr[:6000])
+    assert result.returncode == 0

@@ -10,6 +10,7 @@ from math import inf
 from msgspec.structs import replace
 
 from weightline.controller.basics import Basics
+from weightline.controller.beacon import beacons_of
 from weightline.controller.imports import TRACE, Imports, at_the_stores
 from weightline.etcd.lasting import Lasting
 from weightline.origin import layout
@@ -86,7 +87,8 @@ class Absentees:
             await in_parallel(bar, sorted(sites))
             if await self._records(sites) != records:
                 raise _unknown("one has just begun to record its imports anew")
-            await asyncio.gather(self._require_no_newcomer(), self._require_pulses(sites))
+            unrestored = (self._require_no_restore(site, had) for site, (_, had) in records.items())
+            await asyncio.gather(self._require_no_newcomer(), self._require_pulses(sites), *unrestored)
         return set(_clusters_in(records))
 
     async def _user_of(self, records: Records, idle_s: float, name: str) -> str:
@@ -115,6 +117,12 @@ class Absentees:
             pulses = {each.pulses.get(store.hashed_as) for each in traces} - {None}
             if pulses.difference(await whole_sizes(store.bucket, pulses_folder(store))):
                 raise _unknown(f"{store.bucket.access.url} seems to have been set back")
+
+    async def _require_no_restore(self, site: str, had: Had) -> None:
+        """That is the way back to release 0.8.0, which writes no marks and leaves the round looking whole."""
+        for each in (await beacons_of(self._core.origin.bucket, had.cluster)).values():
+            if each.generation != had.generation or not (each.version or had.has_lost_writes):
+                raise _unknown(f"site {site} has been restored since it recorded its imports")
 
     async def _require_no_newcomer(self) -> None:
         """An absent site may have let it in. It claims its name first, and reads the rulings later."""

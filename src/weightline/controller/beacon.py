@@ -104,17 +104,22 @@ class Beacon:
                 await self._bucket.delete(key)
 
     async def _read(self) -> dict[str, Membership]:
-        found = {}
-        for key in await self._bucket.sizes(self._folder):
-            try:
-                found[key] = checked_json.decode(await self._bucket.get(key), Membership)
-            except ValueError:
-                found[key] = Membership(0, ())
-        return found
+        return await beacons_of(self._bucket, self._cluster())
 
     @property
     def _folder(self) -> str:
         return f"{layout.CONTROLLERS}/{self._cluster()}"
+
+
+async def beacons_of(bucket: Bucket, cluster: str) -> dict[str, Membership]:
+    """By key. A cluster has none until its controllers change or it loses writes, as in a restore."""
+    found = {}
+    for key in await bucket.sizes(f"{layout.CONTROLLERS}/{cluster}"):
+        try:
+            found[key] = checked_json.decode(await bucket.get(key), Membership)
+        except ValueError:
+            found[key] = Membership(0, ())
+    return found
 
 
 @contextmanager

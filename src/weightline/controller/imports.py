@@ -263,10 +263,10 @@ class Imports:
                 await self.end_round([self._core.origin])
 
     async def _begin_round(self) -> None:
-        core, state, stores = self._core, self._state, self._core.origin.every
+        core, catalog, state, stores = self._core, self._core.catalog, self._state, self._core.origin.every
         await core.barrier()
         await core.await_fleet()  # A restored catalog learns what runs only from its machines.
-        seat, scope, generation, present = self.seat, self.scope, core.catalog.generation, round_of(state)
+        seat, scope, generation, present = self.seat, self.scope, catalog.generation, round_of(state)
         others = {
             name: Ledger(core.origin, seat_of(state.sites[name])) for name in nearest_trusted(self._sites)
         }
@@ -286,8 +286,15 @@ class Imports:
         await core.submit(BeginRound(ImportRound(seat, generation, number, scope, core.now())))
         idle = idle_times(state, core.now())
         idle |= {name: 0.0 for name in idle if not is_unmarked(state, name)}
-        had = Had(scope, frozenset(core.recovery.saver_ids()), idle)
-        if core.catalog.generation == generation:
+        had = Had(
+            scope,
+            frozenset(core.recovery.saver_ids()),
+            idle,
+            catalog.cluster,
+            generation,
+            catalog.has_lost_writes,
+        )
+        if catalog.generation == generation:
             await core.recovery.secure()
             for ledger in ledgers:
                 await ledger.complete(number, had)

@@ -37,6 +37,10 @@ class Had(Data):
     """The ids under which the origin has the site's versions."""
     idle_s: dict[str, float]
     """For how long each known version had been unused. It is 0 for one that is marked."""
+    cluster: str
+    generation: int
+    has_lost_writes: bool
+    """Those of the site's catalog."""
 
 
 class Rounds(NamedTuple):

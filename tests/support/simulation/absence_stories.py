@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from copy import deepcopy
 from pathlib import Path
 from typing import Any
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -19,6 +19,8 @@ from weightline.controller import imports
 from weightline.controller.api import retention, versions
 from weightline.origin import layout
 from weightline.origin.imports import Ledger
+from weightline.policy.scheduler import versions as saving
+from weightline.policy.scheduler.rulings import CONSENT_S
 from weightline.records.commands import WarmVersion
 from weightline.records.machines import Inventory
 from weightline.records.names import delta_name
@@ -41,7 +43,7 @@ def tell(name: str) -> None:
         async def run(self) -> None:
             await self.open()
             imports.ROUND_S = 1e6
-            await STORIES[name](self)
+            await (STORIES.get(name) or OPEN[name][0])(self)
 
     with tempfile.TemporaryDirectory(prefix="weightline-story-") as folder:
         play(World(0, Path(folder)), name)
@@ -314,6 +316,51 @@ async def a_retirement_outlasts_an_origin_that_is_set_back(w: Absences) -> None:
     w.store.objects = copy
     await asyncio.sleep(2 * imports.LOOK_S + QUIET_S)
     await w.refuses(w.e, name)
+
+
+@story
+async def a_site_that_is_taken_back_to_a_release_without_marks_counts_as_having_all(w: Absences) -> None:
+    """That takes a restore. This one happens behind a cut, so only the origin can show it."""
+    name, backup = await w.publish_one(), await w.e.back_up()
+    await w.away(w.e, keeps_origin=True)
+    without_marks = dict.fromkeys(("end_round", "_begin_round", "_try_to_mark"), AsyncMock(return_value=None))
+    with patch.multiple(imports.Imports, **without_marks), patch.object(saving, "round_of", lambda _: None):
+        await w.restore(w.e, backup)
+        await w._until(lambda: not w.e.is_whole and "no recovery")
+        await w.deploy(w.e, name)
+        await w.stays(name, "has been restored")
+
+
+async def a_mark_that_is_lost_in_a_set_back_of_seconds_still_counts(w: Absences) -> None:
+    """Open: the store and every present site are just as if nothing had been marked."""
+    name = await w.publish_one()
+    await w.away(w.e, keeps_origin=True)
+    imports.LOOK_S = 1e6  # So the copy has every pulse.
+    await asyncio.sleep(CONSENT_S + 1)
+    copy = dict(w.store.objects)
+    await w.deploy(w.e, name)
+    w.store.objects = copy
+    await w.stays(name)
+
+
+async def a_retirement_counts_from_the_first_moment_after_a_set_back(w: Absences) -> None:
+    """Open: the store and the absent site are just as if nothing had been retired."""
+    name = await w.publish_one()
+    await w.away(w.e, keeps_origin=True)
+    copy = dict(w.store.objects)
+    await w.retire(w.b, name)
+    w.store.objects = copy
+    await w.refuses(w.e, name)
+
+
+OPEN: dict[str, tuple[Story, str]] = {
+    told.__name__: (told, verdict)
+    for told, verdict in (
+        (a_mark_that_is_lost_in_a_set_back_of_seconds_still_counts, "a version in use is purged"),
+        (a_retirement_counts_from_the_first_moment_after_a_set_back, "a retired version is taken up"),
+    )
+}
+"""The stories that end badly, each with what the judge then says."""
 
 
 @story
