@@ -493,6 +493,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [flood_poses_as_many_programs](bugs/flood_poses_as_many_programs.md) | A flood with a new `User-Agent` for each call crowded out other programs |
 | [folder_name_that_is_not_text_kills_the_agent](bugs/folder_name_that_is_not_text_kills_the_agent.md) | A folder whose name is not UTF-8 killed the agent |
 | [forced_purge_deletes_an_absent_sites_file](bugs/forced_purge_deletes_an_absent_sites_file.md) | A forced purge deleted a file that an absent site's version shared |
+| [rule_stops_while_its_site_is_away](bugs/rule_stops_while_its_site_is_away.md) | A rule of `retain` purged nothing while the site that had set it was away |
 | [purge_clears_a_shared_file_from_the_mirror](bugs/purge_clears_a_shared_file_from_the_mirror.md) | A purge cleared the mirror's only sound copy of a file that another site's version shared |
 | [other_sites_word_outranks_found_damage](bugs/other_sites_word_outranks_found_damage.md) | Another site's word let a last copy go although the agent had found the store damaged |
 | [cut_site_cannot_start_a_held_version](bugs/cut_site_cannot_start_a_held_version.md) | A site that was cut off could not start a version that it held, since its mark was missing |

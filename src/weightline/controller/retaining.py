@@ -216,9 +216,9 @@ class Retainer:
         return names if len(names) > rule.last and not is_guest(state.sites) else []
 
     def _own_rules(self) -> list[Retention]:
-        """A rule whose site has left falls to the first of the others."""
+        """A rule whose site has left, or is away, falls to the first of the others."""
         sites, rules = self._core.sites, [rule for rule in self._state.retention.values() if rule.last]
-        own, others = sites.me.name if sites.me else "", nearest_trusted(sites)
+        own, others = sites.me.name if sites.me else "", [*filter(sites.is_reachable, nearest_trusted(sites))]
         first = min([own, *others])
         return [r for r in rules if (r.site if r.site in (own, *others) else first) == own]
 

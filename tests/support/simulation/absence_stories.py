@@ -406,6 +406,16 @@ async def a_rule_takes_all_that_the_absent_sites_have_not_imported(w: Absences) 
     await w._until(lambda: w.has_files(names[2]) and "a rule waits for all sites at once")
 
 
+@story
+async def a_rule_goes_on_while_the_site_that_set_it_is_away(w: Absences) -> None:
+    await w.deploy(w.e, used := await w.publish_one())
+    await w.retain(w.e, 1)
+    await w.away(w.e)
+    old, new = await w.publish_one(), await w.publish_one()
+    await w._until(lambda: w.has_files(old) and "a rule waits for the site that set it")
+    assert w.has_files(used) and w.has_files(new)
+
+
 async def _withdrawn_apart(w: Absences, change: Callable[[str], Awaitable[object]]) -> None:
     """The saver applies the rule. `change` is given the newest tag."""
     await w.retain(w.a, 1)
