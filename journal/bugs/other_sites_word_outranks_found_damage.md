@@ -1,6 +1,6 @@
 # Another site's word outranked damage that the agent had found
 
-**Found by** reading. Release 0.8.0 was not examined.
+**Found by** reading. Release 0.8.0 asked no other site about a file that a check had found lost.
 
 **How it showed.** An agent found a file rotten in the store, and kept its last copy. If the store was then away, slow to hash or had to be read whole, the next check asked another site. Until the damage had reached a catalog, that site vouched, and the copy went.
 
