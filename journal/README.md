@@ -1089,6 +1089,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [slow_rebuilder_holds_up_a_start](bugs/slow_rebuilder_holds_up_a_start.md) | A rebuild from a slow disk held up starts on sound machines |
 | [slow_restart_fails_the_test_of_a_hung_server](bugs/slow_restart_fails_the_test_of_a_hung_server.md) | A slow restart failed the test of a hung server |
 | [slow_share_stops_every_opening](bugs/slow_share_stops_every_opening.md) | Vetting whole mounts stopped a root server on a slow share, and refused it ordinary files |
+| [small_twin_ties_down_another_copy](bugs/small_twin_ties_down_another_copy.md) | A release in memory leased any older copy that had the same small file |
 | [small_deployment_never_rolls_back](bugs/small_deployment_never_rolls_back.md) | A small deployment was never rolled back |
 | [small_part_takes_the_large_parts_machine](bugs/small_part_takes_the_large_parts_machine.md) | A group that fits was refused with `no_disk_space` |
 | [sole_controller_opens_on_an_old_folder](bugs/sole_controller_opens_on_an_old_folder.md) | A sole controller took writes on a folder from before its cluster grew |

@@ -126,6 +126,18 @@ def test_a_release_that_is_served_leases_its_base_and_so_outlasts_a_reboot():
     assert is_made_after_a_reboot(cluster, "hot:1")
 
 
+def test_a_served_release_leases_no_other_copy_that_has_the_same_small_file():
+    other = manifest_of("other:0", other=200 * MB, config1=100)
+    cluster = Releases(1, other, COLD[0], cap_bytes=500 * MB, memory_bytes=2 * SIZE)
+    for version in ("other:0", "hot:0"):
+        cluster.cache(version, "m0")
+    assert roll(cluster, "hot:1")
+    start = cluster.start("cold:0", "m0")
+    cluster.run(15)
+    assert cluster.latest(start).state is State.RUNNING, cluster.latest(start).reason
+    assert cluster.nodes["m0"].held == {"hot:0", "hot:1", "cold:0"}
+
+
 def test_a_release_whose_changed_file_a_sibling_has_is_not_given_up_after_a_loss_that_nobody_knows_of():
     base, sibling, other, last = (
         manifest_of(f"p:{n}", **dict.fromkeys(files, 100 * MB))

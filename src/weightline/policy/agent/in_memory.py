@@ -1,10 +1,11 @@
 """Releases that live in memory alone, since the disk has a base and deltas that make them again."""
 
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from itertools import chain
 from math import inf
 
-from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, HeldFile, Stage
+from weightline.policy.agent.disk_usage import Copy, DiskUsage, Eviction, Stage
 from weightline.policy.agent.eviction import Evictor
 from weightline.policy.agent.last_copies import LastCopies
 from weightline.policy.agent.latent import LatentVersions
@@ -220,25 +221,34 @@ def _have_not_failed(sources: list[Copy]) -> bool:
     return not any(copy.has_failed for copy in sources)
 
 
-def _can_be_source(file: HeldFile) -> bool:
+def _can_be_source(copy: Copy) -> bool:
     """A backing cannot, since it goes with its own release."""
-    return not all(copy.in_memory or is_backing(copy.version) for copy in file.holders)
+    return not (copy.in_memory or is_backing(copy.version))
 
 
 def _sources_of(usage: DiskUsage, manifest: Manifest) -> list[Copy]:
-    """The copies on the disk from which all its files can be made. None if any cannot."""
-    made = ingredients(usage, manifest.files, _can_be_source)
-    files: list[HeldFile] = list(made.bases)
-    for digest in manifest.distinct_files():
-        if digest not in made.hops:
-            if not (twins := [f for f in usage.by_digest.get(digest, ()) if f.whole and _can_be_source(f)]):
-                return []
-            files.append(twins[0])
-    sources = dict.fromkeys(made.deltas)
-    for file in files:
-        if sources.keys().isdisjoint(file.holders):
-            holders = (copy for copy in file.holders if not is_backing(copy.version))
-            sources[max(holders, key=lambda copy: copy.stage is Stage.LISTED)] = None
+    """The copies on the disk from which all its files can be made. None if any cannot.
+
+    Each is leased whole, so one that has many of the files goes before one that has only the same licence.
+    """
+    made = ingredients(usage, manifest.files, lambda file: any(map(_can_be_source, file.holders)))
+    unmade = (digest for digest in manifest.distinct_files() if digest not in made.hops)
+    choices = [
+        [
+            c
+            for file in usage.by_digest.get(digest, ())
+            if file.whole
+            for c in file.holders
+            if _can_be_source(c)
+        ]
+        for digest in chain((base.entry.digest for base in made.bases), unmade)
+    ]
+    if not all(choices):
+        return []
+    sources, files_had = dict.fromkeys(made.deltas), Counter(chain(*choices))
+    for holders in sorted(choices, key=len):
+        if sources.keys().isdisjoint(holders):
+            sources[max(holders, key=lambda copy: (copy.stage is Stage.LISTED, files_had[copy]))] = None
     return list(sources)
 
 
