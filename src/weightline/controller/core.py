@@ -151,10 +151,8 @@ class Core:
         self.recovery: Recovery = Recovery(self.config, self.catalog, origin, self._submitter, sites)
         recovery, leader = self.recovery, self._leadership
         self._feeding = Feeding(sites, leader.entrances, self.telemetry.flows, leader.wake)
-        self._hearsay = hearsay = Hearsay(sites)
-        self.names: SharedNames = SharedNames(
-            sites, origin, hearsay, recovery.lists_at_origin, recovery.secure
-        )
+        self._hearsay = hearsay = Hearsay(sites, recovery.lists_at_origin, recovery.has_listed_rulings)
+        self.names: SharedNames = SharedNames(sites, origin, hearsay, recovery.secure)
         self.survey = Survey(sites, hearsay, recovery.lists_at_origin)
         Newcomers(sites, origin, hearsay, recovery.saver_ids)
         self._proofs: Proofs = Proofs(sites, self.names, origin, lambda hashes: self.audit.look_into(hashes))

@@ -34,7 +34,7 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import MOST_RULINGS, Ruling
 from weightline.records.sites import Site
 from weightline.sites.calls import Call
-from weightline.sites.names import ORIGIN_ALONE_S, WAIT_S, ruled_by_others
+from weightline.sites.names import ORIGIN_ALONE_S, WAIT_S
 from weightline.sites.peers import nearest_trusted
 from weightline.sites.summaries import Topic
 
@@ -251,8 +251,7 @@ class Imports:
             await asyncio.sleep(CONSENT_S)
         rulings = [each for some in await in_parallel(Ledger.rulings, ledgers) for each in some]
         if not all(0 < each.whole == each.latest for each in known):  # A store is new, or may have lost bars.
-            lists = (await core.recovery.lists_at_origin()).values()
-            rulings += [each for _, each in ruled_by_others(self._sites, lists) if each.binding]
+            rulings += [each for each in await core.names.hearsay.ruled_elsewhere(WAIT_S) if each.binding]
         await core.names.hearsay.record_rulings(rulings)
         return number
 

@@ -1,5 +1,6 @@
 """The copies of a cluster's lasting facts at the origin. A guest has a trusted site keep its own there."""
 
+from collections import ChainMap
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from copy import copy as shallow_copy
@@ -54,11 +55,10 @@ class LastingLists:
         self, clusters: Collection[str] | None = None, but: Collection[str] = ()
     ) -> dict[str, Lasting]:
         """The facts of those clusters, or of all but some, by their ids."""
-
-        def is_wanted(key: str) -> bool:
-            return (owner := key.split("/")[2]) not in but and (clusters is None or owner in clusters)
-
-        return await self._read(layout.CATALOGS, is_wanted)
+        if clusters is None:
+            return await self._read(layout.CATALOGS, lambda key: key.split("/")[2] not in but)
+        folders = [f"{layout.CATALOGS}/{each}" for each in sorted(clusters) if each and each not in but]
+        return dict(ChainMap(*await in_parallel(self._read, folders)))
 
     async def write(self, controller: str, facts: Lasting) -> None:
         folder = f"{layout.CATALOGS}/{facts.cluster}/{controller}"
@@ -97,9 +97,9 @@ class LastingLists:
         return True
 
     async def _recall_for(self, guest: Site, cluster: str) -> Lasting:
-        return (await self._read(_folder_of(guest), lambda _: True)).get(cluster, Lasting())
+        return (await self._read(_folder_of(guest))).get(cluster, Lasting())
 
-    async def _read(self, folder: str, is_wanted: Callable[[str], bool]) -> dict[str, Lasting]:
+    async def _read(self, folder: str, is_wanted: Callable[[str], bool] = bool) -> dict[str, Lasting]:
         lists: dict[str, Lasting] = {}
         read: set[str] = set()
         # A live cluster writes a longer list and then deletes the old one, perhaps just after it was listed.

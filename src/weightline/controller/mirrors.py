@@ -300,7 +300,7 @@ class Mirrors:
     async def _copy_records(self, mirror: MirrorStore) -> None:
         """What a promotion needs beside claims and holds, and what an own store needs to judge tokens."""
         await self._core.recovery.copy_facts_to(mirror.bucket)
-        if mirror.bucket.access.token_file:
+        if mirror.bucket.access.token_file and self._has_turn():
             origin, bucket = self._stores.bucket, mirror.bucket
             # Each cluster tells the mirrors of its own revocations at once, so a long list can wait.
             is_due = self._core.monotonic() >= self._revoked_due.get(mirror.id, 0.0)
@@ -318,6 +318,13 @@ class Mirrors:
         is_in_charge = shares_names(self._sites) and not self.site_in_charge(())
         if is_due and is_in_charge and await self._core.names.registrar.copy_to(mirror.bucket):
             self._registered[mirror.id] = occasion
+
+    def _has_turn(self) -> bool:
+        """The site in charge may not reach the mirror, so the others take turns to do the same."""
+        if not (self._sites.me and self.site_in_charge(())):
+            return True
+        names = sorted([self._sites.me.name, *nearest_trusted(self._sites)])
+        return names[int(self._core.now() // WATCH_EVERY_S) % len(names)] == self._sites.me.name
 
     async def views(self, with_progress: bool = True) -> list[MirrorView]:
         """Only the site in charge knows of the versions that this one has never used."""

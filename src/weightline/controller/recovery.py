@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import reduce
@@ -45,13 +45,13 @@ from weightline.records.levels import AGEING_LEVEL, MIRRORS_LEVEL, SOLE_GUESTS_L
 from weightline.records.machines import REVOCATION_KEPT_S, Duty, Enrolment, Machine
 from weightline.records.mirrors import Mirror, news_among
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.rulings import MOST_RULINGS
+from weightline.records.rulings import MOST_RULINGS, Ruling
 from weightline.records.sites import NO_ORIGIN, Site
 from weightline.records.versions import Version
 from weightline.sites import Sites
-from weightline.sites.names import ruled_by_others
 from weightline.sites.peers import shares_names
 from weightline.sites.reminders import Reminders
+from weightline.sites.rulings import ruled_by_others
 
 RETRY_S = 0.5
 _ORIGIN_RETRY_S = 5.0
@@ -101,6 +101,8 @@ class Recovery:
         """How often the catalog has taken in a record that is older than the facts."""
         self._read_proofs: set[bytes] = set()
         self._recalled = asyncio.Event()
+        self._only_listed: dict[int, list[Ruling]] = {}
+        """By the present generation, once its lists at the origin are read: what the catalog then lacked."""
         self.hear_missed_rulings: Callable[[], Awaitable[None]]
         self.beacon = Beacon(catalog, origin.bucket, self._id_at_origin)
         catalog.replica.before_opening_alone = self._look_for_other_controllers
@@ -135,6 +137,12 @@ class Recovery:
         """This cluster's, as that store has them."""
         cluster = self._catalog.cluster
         return (await self._lists.at(store.bucket).read([cluster])).get(cluster, Lasting())
+
+    def has_listed_rulings(self) -> bool:
+        """Whether the catalog has all that are in its lists at the origin. One on old disks may not."""
+        catalog = self._catalog
+        lacked = None if catalog.recovering else self._only_listed.get(catalog.generation)
+        return lacked is not None and not _new_rulings(lacked, catalog.state)
 
     @property
     def is_drill(self) -> bool:
@@ -560,7 +568,8 @@ class Recovery:
 
     async def _take_removals(self) -> None:
         """Only these, so that nobody who can write to the origin gains anything at a mere restart."""
-        it = await self.facts_in(self._origin)
+        generation, it = self._catalog.generation, await self.facts_in(self._origin)
+        self._only_listed = {generation: _new_rulings(it.rulings.values(), self._catalog.state)}
         self.remember(
             Lasting(
                 retired=it.retired,
@@ -753,13 +762,17 @@ def _commands_to_flag(facts: Lasting, state: CatalogState) -> Iterator[commands.
             yield commands.RecordDamage(name, (), damage)
 
 
+def _new_rulings(rulings: Iterable[Ruling], state: CatalogState) -> list[Ruling]:
+    return [each for each in rulings if each.merged(own := state.rulings.get(each.name)) != own]
+
+
 def _commands_for(facts: Lasting, state: CatalogState, generation: int) -> Iterator[commands.Command]:
     """Yields the commands that make the catalog show these facts.
 
     Commit each before taking the next, which depends on `state`.
     """
     in_force = facts.rulings_among(state.sites)
-    rulings = [r for name, r in in_force.items() if r.merged(own := state.rulings.get(name)) != own]
+    rulings = _new_rulings(in_force.values(), state)
     for first in range(0, len(rulings), MOST_RULINGS):
         yield commands.HearRulings(tuple(rulings[first : first + MOST_RULINGS]))
     standing = tuple(filter(state.news_in, facts.standing))

@@ -20,6 +20,7 @@ from weightline.origin.reserve import Reserve
 
 KEY = re.compile(r"\w[\w./-]{0,249}", re.ASCII)
 _OPEN_FILES = 32
+_KEYS_A_TURN = 64
 _SCAN_SHARE = 0.02
 """The most time that is spent on looking for files that were put back."""
 _SCANNED_AT_ONCE = 50_000
@@ -118,10 +119,14 @@ class ObjectFiles:
         while len(page) < count:
             with self._indexing:
                 at = max(bisect_left(self._keys, prefix), bisect_right(self._keys, after))
-                if at == len(self._keys) or not (after := self._keys[at]).startswith(prefix):
-                    break
-            with suppress(FileNotFoundError):
-                page.append((after, os.stat(self.path(after))))
+                following = self._keys[at : at + min(count - len(page), _KEYS_A_TURN)]
+            for after in following:
+                if not after.startswith(prefix):
+                    return page
+                with suppress(FileNotFoundError):
+                    page.append((after, os.stat(self.path(after))))
+            if not following:
+                break
         return page
 
     def draft(self) -> Draft:

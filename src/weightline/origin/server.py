@@ -5,6 +5,7 @@ import logging
 import os
 import random
 import re
+import threading
 import time
 from collections.abc import Iterator
 from email.utils import formatdate
@@ -40,6 +41,8 @@ FAR_SLOW_SHARE = 0.01
 FAR_SLOW_S = 1.0
 FAR_BYTES_PER_S = 85e6
 """A far origin's time to answer, the share of requests that take far longer, and one connection's rate."""
+SHORT_LISTING, LONG_LISTINGS_AT_ONCE = 64, 2
+"""Each key takes a turn at the interpreter lock, so more long listings would make every request late."""
 _TURN_S = 0.002
 """Readers take turns of this long, so even hundreds of them each hear something every second."""
 _RANGE = re.compile(r"bytes=(\d{0,18})-(\d{0,18})")
@@ -67,6 +70,7 @@ class StandIn:
         self._tokens = TokenFile(config.tokens_file)
         self._read_token_file = config.read_token_file
         self._far = config.far
+        self._listing = threading.Semaphore(LONG_LISTINGS_AT_ONCE)
         self._limiter = RateLimiter(config.bytes_per_s)
         turn_bytes = int(config.bytes_per_s * _TURN_S) if config.bytes_per_s else SEND_BYTES
         self._turn_bytes = min(max(1024, turn_bytes), SEND_BYTES // 2 if config.far else SEND_BYTES)
@@ -178,7 +182,12 @@ class StandIn:
             # The witness still shows that the listing is whole.
             page = self._disk.list(WITNESS, after, 1) if WITNESS.startswith(prefix) else []
         else:
-            page = self._disk.list(prefix, after, count)
+            page = self._disk.list(prefix, after, min(count, SHORT_LISTING))
+        if len(page) == SHORT_LISTING < count:
+            with self._listing:
+                if request.is_closed:  # Its caller has given up, and may be in the line again.
+                    raise ConnectionAbortedError
+                page += self._disk.list(prefix, page[-1][0], count - len(page))
         if confined:
             self._sight.note_listed(confined, (key for key, _ in page))
         body = "".join(

@@ -1,7 +1,7 @@
 """One set of names: a site imports a version at its first use, from the origin or a trusted site."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
 from typing import Protocol
 
@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from weightline.catalog.archive import with_files
 from weightline.common.waiting import within
-from weightline.etcd.lasting import Lasting
 from weightline.origin.layout import Claim
 from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
@@ -20,7 +19,7 @@ from weightline.records.base import Data
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.names import check_version, version_of
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.rulings import Fact, Ruling, Taken
+from weightline.records.rulings import Fact, Taken
 from weightline.records.sites import Site
 from weightline.records.teams import NamedToken, Team, owner_of
 from weightline.records.versions import Version
@@ -30,7 +29,7 @@ from weightline.sites.fleet import Sites
 from weightline.sites.peers import ask_each, listed, nearest_trusted, shares_names
 from weightline.sites.quorum import NO_MAJORITY, Quorum
 from weightline.sites.registrar import Registrar
-from weightline.sites.rulings import TELL, Hearsay
+from weightline.sites.rulings import FIRST_WAIT_S, TELL, Hearsay
 
 WAIT_S = 4.0
 """A caller waits this long. The import goes on, since a large manifest may take longer."""
@@ -75,14 +74,6 @@ class Finding(Data):
 FIND = Call("find_version", Search, Finding, from_guests=True)
 
 
-def ruled_by_others(sites: Sites, lists: Iterable[Lasting]) -> Iterator[tuple[str, Ruling]]:
-    """The rulings in those lists that are of this fleet's other sites."""
-    members = {(site.fleet, site.name, site.tenure) for site in sites.others().values()}
-    for each in lists:
-        if any(s.own and (s.fleet, s.name, s.tenure) in members for s in each.sites.values()):
-            yield from each.rulings.items()
-
-
 class Marks(Protocol):
     """See controller/imports.py."""
 
@@ -97,15 +88,8 @@ class SharedNames:
     """Any controller imports. A claim never changes, so it does not matter who supplies it."""
 
     def __init__(
-        self,
-        sites: Sites,
-        origin: Stores,
-        hearsay: Hearsay,
-        lists: Callable[[], Awaitable[Mapping[str, Lasting]]],
-        secure: Callable[[], Awaitable[None]],
+        self, sites: Sites, origin: Stores, hearsay: Hearsay, secure: Callable[[], Awaitable[None]]
     ) -> None:
-        """`lists` reads each cluster's lasting facts from the origin."""
-        self._lists = lists
         self._secure = secure
         self._sites = sites
         self._catalog = sites.home.catalog
@@ -284,7 +268,8 @@ class SharedNames:
     async def _is_listed_as_retired(self, name: str) -> bool:
         """For a site that may have joined since, and that no other has told."""
         with suppress(WeightlineError):
-            return name in dict(ruled_by_others(self._sites, (await self._lists()).values()))
+            ruled = await self.hearsay.ruled_elsewhere(FIRST_WAIT_S)
+            return name in self._catalog.state.rulings or any(each.name == name for each in ruled)
         return False
 
     async def _find(self, name: str) -> Finding:

@@ -1,10 +1,12 @@
 """Catching up on the rulings and facts that this site has missed, as in a cut or before it joined."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
+from typing import Protocol
 
 from weightline.common.waiting import within
+from weightline.etcd.lasting import Lasting
 from weightline.policy.sites.rulings import TRUSTED, RulingIndex
 from weightline.policy.state import Transition
 from weightline.records.base import Data
@@ -15,7 +17,7 @@ from weightline.records.sites import Site
 from weightline.records.teams import Team
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
-from weightline.sites.peers import nearest_trusted, shares_names
+from weightline.sites.peers import ask_each, nearest_trusted, shares_names
 
 EVERY_S = 3.0
 ANSWER_S = 30.0
@@ -33,14 +35,36 @@ class Missed(Data):
     facts: list[Fact] = []
 
 
+class Ruled(Data):
+    cluster: str = ""
+    """Empty if its lists at the origin may have more."""
+    rulings: list[Ruling] = []
+
+
+class Lists(Protocol):
+    """Reads clusters' lasting facts from the origin."""
+
+    def __call__(self, *, but: Collection[str] = ()) -> Awaitable[Mapping[str, Lasting]]: ...
+
+
+RULED = Call("all_rulings", Checksums, Ruled)
 COMPARE = Call("compare_rulings", Checksums, Missed, from_guests=True)
 TELL = Call("tell", tuple[Fact, ...], bool)
+
+
+def ruled_by_others(sites: Sites, lists: Iterable[Lasting]) -> Iterator[tuple[str, Ruling]]:
+    """The rulings in those lists that are of this fleet's other sites."""
+    members = {(site.fleet, site.name, site.tenure) for site in sites.others().values()}
+    for each in lists:
+        if any(s.own and (s.fleet, s.name, s.tenure) in members for s in each.sites.values()):
+            yield from each.rulings.items()
 
 
 class Hearsay:
     """The leader compares its rulings with each trusted site that it gets a link to, and then with any."""
 
-    def __init__(self, sites: Sites) -> None:
+    def __init__(self, sites: Sites, lists: Lists, has_listed_rulings: Callable[[], bool]) -> None:
+        self._lists, self._has_listed_rulings = lists, has_listed_rulings
         self._sites = sites
         self._home = sites.home
         self._index = RulingIndex()
@@ -49,6 +73,7 @@ class Hearsay:
         self._caught_up_in: int | None = None
         self._first: asyncio.Task[bool] | None = None
         sites.serve(COMPARE, self._answer)
+        sites.serve(RULED, lambda _, theirs: self._all_unlike(theirs))
         sites.on_linked(self._note_link)
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
@@ -98,6 +123,22 @@ class Hearsay:
         if peers := self._peers():
             return all(await asyncio.gather(*map(self.compare, peers)))
         return not (shares_names(self._sites) and nearest_trusted(self._sites))
+
+    async def ruled_elsewhere(self, timeout_s: float) -> list[Ruling]:
+        """At least those in the other sites' lists at the origin that this site lacks when it returns.
+
+        Each list names all sites, so a fleet that read them all would download the cube of its size.
+        """
+        told, _ = await ask_each(self._sites, self._peers(), RULED, Checksums(self._index.sums()), timeout_s)
+        lists = await self._lists(but={each.cluster for each in told.values()})
+        listed = (ruling for _, ruling in ruled_by_others(self._sites, lists.values()))
+        return [*listed, *(ruling for each in told.values() for ruling in each.rulings)]
+
+    async def _all_unlike(self, theirs: Checksums) -> Ruled:
+        await self._home.catalog.barrier()
+        if not self._has_listed_rulings():
+            return Ruled()
+        return Ruled(self._home.catalog.cluster, self._index.unlike(theirs.sums, TRUSTED))
 
     def _peers(self) -> list[str]:
         sites = self._sites

@@ -1,7 +1,7 @@
 """What the other sites know of a shared setting, and what has befallen them since it was made."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -21,7 +21,7 @@ from weightline.records.teams import Team
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
 from weightline.sites.peers import ask_each, nearest_trusted
-from weightline.sites.rulings import Hearsay
+from weightline.sites.rulings import Hearsay, Lists
 
 ANSWER_S = 1.5
 ORIGIN_S = 2.0
@@ -42,10 +42,7 @@ INHERIT = Call("inherit", bool, bool)
 class Survey:
     """In each dictionary of answers, this site's own is under no name."""
 
-    def __init__(
-        self, sites: Sites, hearsay: Hearsay, lists: Callable[[], Awaitable[Mapping[str, Lasting]]]
-    ) -> None:
-        """`lists` reads each cluster's lasting facts from the origin."""
+    def __init__(self, sites: Sites, hearsay: Hearsay, lists: Lists) -> None:
         self._sites = sites
         self._catalog = sites.home.catalog
         self._hearsay = hearsay
@@ -79,7 +76,7 @@ class Survey:
         if silent := {
             _identity(others[name]) for name in nearest_trusted(self._sites) if name not in answers
         }:
-            for each in await self._lists_of(silent):
+            for each in await self._lists_of(silent, but={each.cluster for each in answers.values()}):
                 rules, teams = map(each.retention.get, subjects.models), map(each.teams.get, subjects.teams)
                 await self.record([*filter(None, rules), *filter(None, teams)])
         return answers
@@ -138,11 +135,11 @@ class Survey:
         return False
 
     async def _lists_of(
-        self, sites: Collection[tuple[str, str, int]], timeout_s: float = ORIGIN_S
+        self, sites: Collection[tuple[str, str, int]], timeout_s: float = ORIGIN_S, but: Collection[str] = ()
     ) -> list[Lasting]:
         """There are none while the origin is away."""
         with suppress(WeightlineError, TimeoutError):
-            lists = (await within(self._lists(), timeout_s)).values()
+            lists = (await within(self._lists(but=but), timeout_s)).values()
             return [each for each in lists if (site := own_site(each.sites)) and _identity(site) in sites]
         return []
 
@@ -170,6 +167,7 @@ class Survey:
             [*filter(None, rules), *filter(None, teams)],
             {model: latest_save(state, model) for model in subjects.models},
             frozenset(m for m in subjects.models if any(map(state.versions.get, state.tags.get(m, ())))),
+            catalog.cluster,
         )
 
 

@@ -12,9 +12,11 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.simulation.absences import IDLE_S, QUIET_S, Absences
+from tests.support.simulation.clockwork import PROCESS
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.storage import MemoryStore
 from tests.support.simulation.world import play
+from weightline.common.checked_json import encode
 from weightline.controller import imports
 from weightline.controller.api import retention, versions
 from weightline.origin import layout
@@ -26,6 +28,7 @@ from weightline.records.machines import Inventory
 from weightline.records.names import delta_name
 from weightline.records.reasons import WeightlineError
 from weightline.records.retention import USE_GRAIN_S
+from weightline.records.rulings import Ruling
 from weightline.records.sites import ORIGIN
 from weightline.sites.names import SharedNames
 
@@ -74,6 +77,45 @@ async def a_retirement_outlasts_the_round_of_its_bar(w: Absences) -> None:
     await _age(w)
     await w.refuses(w.e, name)
     assert not any("/e/0/marks/" in key for key in w.store.objects), "marks grow without bound"
+
+
+def _note_reads_of_lists(w: Absences) -> list[tuple[str, str]]:
+    """Pairs of a site and the cluster whose list at the origin it has downloaded."""
+
+    async def noting(key: str, **options: dict) -> object:
+        if key.startswith(layout.CATALOGS):
+            reads.append((PROCESS.get().site, key.split("/")[2]))
+        return await get(key, **options)
+
+    reads, get, w.store.get_async = list[tuple[str, str]](), w.store.get_async, noting
+    return reads
+
+
+@story
+async def sites_that_begin_rounds_together_download_only_an_absent_sites_list(w: Absences) -> None:
+    owners = {site.leader.core.catalog.cluster: name for name, site in w.fleet.sites.items()}
+    await w.retire(w.b, await w.publish_one())
+    await w.away(w.e)
+    reads = _note_reads_of_lists(w)
+    await w._add_mirror(w.a)
+    await asyncio.sleep(3 * QUIET_S)
+    await w.retain(w.b, 5)
+    assert all(any(f"/{site}/0/rounds/" in key for key in w.mirror.objects) for site in "abcd")
+    assert {(site, owners[of]) for site, of in reads if owners[of] != site} == {(s, "e") for s in "abcd"}
+
+
+@story
+async def a_ruling_that_only_a_present_sites_list_still_has_is_heard(w: Absences) -> None:
+    """As when all of that site's disks were put back."""
+    name, facts = await w.publish_one(), w.d.leader.core.recovery.facts
+    lost = replace(facts, rulings={name: Ruling(name, binding=True)})
+    w.store.objects[f"{layout.CATALOGS}/{facts.cluster}/earlier/{layout.new_id()}.json"] = encode(lost)
+    await w.d.lose_power(1)
+    await asyncio.sleep(2 * QUIET_S)
+    leader = w.e.leader
+    assert w.fleet.is_linked("e", "abcd") and name not in w.d.state.rulings
+    heard = await leader.process.spawn(leader.core.names.hearsay.ruled_elsewhere(4))
+    assert [each.name for each in heard] == [name]
 
 
 @story
@@ -587,10 +629,11 @@ async def tries_at_a_round_do_not_pile_up_beside_a_full_mirror(w: Absences) -> N
 
 @story
 async def a_mark_puts_no_round_trip_before_a_first_use(w: Absences) -> None:
+    w.network.delay_s = lambda: 0.002  # Its rare delays are as long as a round trip to the store.
     names, took_s = [await w.publish_one() for _ in range(5)], []
     w.store.delay_s = lambda: 0.6
     for name in names:
         began = w.now()
         await w.deploy(w.e, name)
         took_s.append(w.now() - began)
-    assert all(0.6 < each < 1.2 for each in took_s), took_s
+    assert all(0.6 < each < 0.7 for each in took_s), took_s

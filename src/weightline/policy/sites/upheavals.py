@@ -22,6 +22,7 @@ class Account(Data):
     """By model, the place in the order of its newest tag."""
     has: frozenset[str] = frozenset()
     """The models of which it has saved or imported a tag."""
+    cluster: str = ""
 
 
 def informed(rule: Retention, sites: Mapping[str, Site], accounts: Mapping[str, Account]) -> Retention:
