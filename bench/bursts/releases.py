@@ -73,6 +73,7 @@ class Checkout(Release):
         self._python = folder.absolute() / ".venv/bin/python"
         if not self._python.exists():
             raise SystemExit(f"{folder} has no .venv; run `make setup` in it")
+        self._has_deltas = (folder / "src/weightline/publish/deltas").exists()
         self._environment = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
         if not (folder / "src/weightline/lab/disk_writes.py").exists():
             shutil.copy(disk_writes.__file__, scratch)
@@ -96,9 +97,10 @@ class Checkout(Release):
         return _CheckoutsCluster(folder, self)
 
     def publish(
-        self, client: Client, cluster_file: Path, name: str, source: Path, model: Model, **_: object
+        self, client: Client, cluster_file: Path, name: str, source: Path, model: Model, **delta: object
     ) -> None:
         options: dict[str, object] = {"gpus": model.gpus, "warm": model.warm}
+        options |= delta if self._has_deltas else {}
         if model.parts:
             options |= {"machines": model.machines, "parts": dict(enumerate(model.parts))}
         self.run(PUBLISH, cluster_file, name, source, options)
