@@ -43,7 +43,8 @@ class Requests:
         if self.asked_bytes > REFILL_AT * window:
             return pieces, window
         while self.asked_bytes < min(window, limit_bytes) and len(self.asked) < MAX_WINDOW_PIECES:
-            piece = self._stripes.claim(self._stripe) or (self._claim_other(others, now) if others else None)
+            piece = self._stripes.claim(self._stripe, not self.asked)
+            piece = piece or (self._claim_other(others, now) if others else None)
             if piece is None:
                 break
             file, new = piece.file, [piece]

@@ -4,6 +4,7 @@ import math
 import threading
 import time
 from bisect import bisect_right
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from itertools import accumulate, compress
 from typing import NamedTuple
@@ -11,7 +12,8 @@ from typing import NamedTuple
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.transfer.files import ArrivingFile
 
-_HUGE_BYTES = 2 * 1024 * 1024
+_HUGE_BYTES, _LONG_RUN_BYTES = 2 * 1024 * 1024, 4 * 1024 * 1024
+"""As in pages.c: a run of the second size takes the whole of the huge page in which it ends."""
 
 
 def cut(manifest: Manifest, count: int) -> dict[str, list[int]]:
@@ -53,29 +55,41 @@ class Piece(NamedTuple):
 
 
 class Allowance:
-    """How much a fetch may write while the rest of its room is being made. All its stripes share it."""
+    """How much a fetch may write while the rest of its room is being made.
+
+    Its stripes have even shares, since it ends no sooner than the one that got least.
+    """
 
     def __init__(self, left_bytes: float = math.inf) -> None:
         self.left_bytes = left_bytes
+        self.page_bytes = 1
+        """What the file system takes for a write, however short."""
         self.spent_at = math.inf
-        """When it first refused a piece."""
-        self._granted: set[tuple[ArrivingFile, int]] = set()
-        """Files, each with the offset of a huge page. A piece that is given back keeps its room."""
+        """When a stripe first had nothing left to wait for."""
+        self._granted: defaultdict[ArrivingFile, set[int]] = defaultdict(set)
+        """Chunks. One that is given back keeps its room."""
+        self._taken = Counter[int]()
+        """Bytes, by stripe."""
         self._lock = threading.Lock()
 
-    def grants(self, piece: Piece) -> bool:
-        """A write may take every huge page that it touches."""
+    def grants(self, piece: Piece, stripes: int, is_idle: bool = False) -> bool:
         if self.left_bytes == math.inf:
             return True
-        file, start = piece.file, piece.chunk * piece.file.entry.chunk_bytes
-        touched = range(start - start % _HUGE_BYTES, start + piece.size, _HUGE_BYTES)
+        file, step = piece.file, piece.file.entry.chunk_bytes
         with self._lock:
-            new = {(file, at) for at in touched} - self._granted
-            if (size := sum(min(_HUGE_BYTES, file.entry.bytes - at) for _, at in new)) > self.left_bytes:
-                self.spent_at = min(self.spent_at, time.monotonic())
+            granted, start = self._granted[file], piece.chunk * step
+            may_end_long_run = piece.chunk + 1 - -(-_LONG_RUN_BYTES // step) in granted
+            page = max(self.page_bytes, _HUGE_BYTES * may_end_long_run)
+            end = min(start + piece.size + -(start + piece.size) % page, file.entry.bytes)
+            new = {*range((start - start % page) // step, -(-end // step))} - granted
+            size, taken = sum(map(file.piece_bytes, new)), self._taken
+            has_had_share = taken[piece.stripe] * stripes >= taken.total() + self.left_bytes
+            if size and (size > self.left_bytes or has_had_share):
+                self.spent_at = min(self.spent_at, time.monotonic() if is_idle else math.inf)
                 return False
             self.left_bytes -= size
-            self._granted |= new
+            taken[piece.stripe] += size
+            granted |= new
             return True
 
     def lift(self) -> None:
@@ -137,12 +151,13 @@ class Stripes:
         edges = self._bounds[file]
         return [stripe for stripe in range(self.count) if edges[stripe] < edges[stripe + 1]]
 
-    def claim(self, number: int) -> Piece | None:
+    def claim(self, number: int, is_idle: bool = True) -> Piece | None:
+        """`is_idle`: none of the pieces that it has claimed is still on its way."""
         stripe = self._stripes[number]
         with self._lock:
             while stripe.front < len(stripe.claimed):
                 piece = stripe.unclaimed(stripe.front)
-                if piece and not self._allowance.grants(piece):
+                if piece and not self._allowance.grants(piece, self.count, is_idle):
                     return None
                 stripe.front += 1
                 if piece:
@@ -166,7 +181,7 @@ class Stripes:
                 piece = stripe.unclaimed(order)
                 if piece and piece.chunk % lanes == lane:
                     near = (order - stripe.front) * piece.file.entry.chunk_bytes <= margin_bytes
-                    if near or piece.file.chunk_list is None or not self._allowance.grants(piece):
+                    if near or piece.file.chunk_list is None or not self._allowance.grants(piece, self.count):
                         return None
                     stripe.claimed[order] = True
                     return piece

@@ -76,6 +76,7 @@ class HeadStart:
             for path in large[::-1][: spare_leases()]:
                 if (status := os.lstat(self._root / path)).st_nlink == 1 and not status.st_size:
                     nameless[path] = Lease(os.fspath((self._root / path).parent), writing=True, is_new=True)
+                    self.allowance.page_bytes = os.fstat(nameless[path].fileno()).st_blksize
         return nameless
 
     def _name(self, nameless: Mapping[str, Lease]) -> None:
