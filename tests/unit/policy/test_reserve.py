@@ -251,3 +251,17 @@ def test_a_proof_that_has_lapsed_while_the_catalog_was_away_is_made_anew():
     cluster.catalog_is_away = True
     cluster.run(12)
     assert cluster.origin_reads == [("m0", "huge:1")] * 2 and not cluster.origin_looks
+
+
+def test_among_sites_a_start_has_a_proof_within_a_second_if_the_other_custodian_has_yet_to_read():
+    cluster = Cluster(2, manifest_of("old:1", old=800 * MB), manifest_of("new:1", new=800 * MB))
+    cluster.cache("old:1", "m0", "m1")
+    cluster.submit(commands.MergeSites((Site("here", own=True), Site("there"))))
+    cluster.run(100)
+    cluster.nodes["m1"].is_hung = True
+    cluster.restore({})
+    cluster.run(1)
+    assert cluster.custodians("old:1") == ["m0", "m1"]
+    start = cluster.start("new:1", "m0")
+    cluster.run(1)
+    assert cluster.origin_reads == [("m0", "old:1")] and cluster.latest(start).state is State.RUNNING

@@ -23,6 +23,8 @@ CONFIRMED_FOR_S = 9.0
 """From when the files were seen. No last copy may go 10 s after a loss."""
 REMEMBER_TROUBLE_S = 30.0
 OVERDUE_S = 2.0
+RELEASE_S = 0.5
+"""A later release awaits another custodian's read. That is too long where other sites may wait too."""
 RETRY_S = 1.0
 ASKED_AT_ONCE = 128
 """Further questions wait until some of these have been answered, or are overdue."""
@@ -280,10 +282,11 @@ class LastCopies:
             needs_custodian = not alone and self._needs_custodian(
                 version, doubtful[version], now - wait.since
             )
-            is_late = now >= wait.since + OVERDUE_S or bool(check and check.problem(now))
+            is_overdue = now >= wait.since + (OVERDUE_S if ahead else self._patience_s(version))
+            is_late = is_overdue or bool(check and check.problem(now))
             wait.goes_well &= not (needs_custodian or is_late)
             renews = wait.proved and not ahead and any(other != version for other in unanswered)
-            only_look = renews or (not alone and self._expects_a_look_to_do(version, wait, now))
+            only_look = renews or (not alone and self._expects_a_look_to_do(version, is_overdue, now))
             asked = ConfirmElsewhere(version, doubtful[version], ahead, only_look, alone)
             if check and check.confirmed and not (only_look or check.is_proof):
                 del self._checks[version]
@@ -336,6 +339,10 @@ class LastCopies:
                 )
         return None
 
+    def _patience_s(self, version: str) -> float:
+        awaits_release = version in self._leases.custody and self._leases.has_other_custodian(version)
+        return RELEASE_S if awaits_release and self._leases.orders.has_other_sites else OVERDUE_S
+
     def _has_passed(self, version: str) -> bool:
         """Whether the origin's last answer in this wait was all that it needs, even if that has lapsed."""
         is_shared = version in self.latent or self._leases.has_other_custodian(version)
@@ -347,11 +354,11 @@ class LastCopies:
             return version not in leases.custody and version not in leases.orders.broken
         return leases.is_thin(version, now)
 
-    def _expects_a_look_to_do(self, version: str, wait: _Wait, now: float) -> bool:
+    def _expects_a_look_to_do(self, version: str, is_overdue: bool, now: float) -> bool:
         """A custodian looks while the leader releases it in favour of the others."""
         leases = self._leases
         if version in leases.custody:
-            return leases.has_other_custodian(version) and now < wait.since + OVERDUE_S
+            return leases.has_other_custodian(version) and not is_overdue
         return self._takes_only_a_look(version, now) and not leases.is_told_to_prove(version)
 
     def _needs_custodian(self, version: str, manifest: Manifest | None, waited_s: float) -> bool:
