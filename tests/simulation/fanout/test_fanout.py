@@ -437,3 +437,18 @@ def test_a_late_machine_does_not_replace_an_entrance_that_also_feeds_other_sites
     world.idle = set(late * is_spare)
     world.run(10)
     assert not any(world.parent(first, stripe) for stripe in range(4))
+
+
+def test_late_machines_leave_a_gateway_to_other_sites_once_another_holder_can_feed_them() -> None:
+    world = World(1, version_of(SIZE_BY_STRIPES[4]))
+    world.gateways = {"m0"}
+    world.add(4, done=0.6)
+    world.run(1)
+    late = world.add(2)
+    world.run(1)
+    assert "m0" in dict(world.edges())
+    while len(world.holders) < 4:
+        world.step()
+    world.run(1)
+    assert [*world.lacking] == late and not {"m0", None} & {*dict(world.edges())}
+    assert world.fanout.burst(world.version.name).spare_slots()["m0"] == world.stripes

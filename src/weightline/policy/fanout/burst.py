@@ -66,6 +66,8 @@ class Burst:
         """Other sites are fed from it."""
         self.is_in_a_site = self._bears_slow_holders = False
         """In a site any holder beats the origin, since one that feeds other sites looks slow."""
+        self._spares_gateways = False
+        """Those that have finished then serve only other sites, since other holders can serve this one."""
         self.members: dict[str, Member] = {}
         self.stragglers = StragglerTracker(stripes, self._chunk_bytes)
         self.unrouted: list[Member] = []
@@ -180,7 +182,7 @@ class Burst:
         feeders = [
             member
             for member in self.members.values()
-            if member.is_placed and member.tier.demotion < PAUSED and self._can_feed(member)
+            if member.is_placed and member.tier.demotion < PAUSED and self._is_fit(member)
         ]
         fittest = min((member.tier.demotion for member in feeders), default=0)
         ahead = min((sum(member.lacking) for member in feeders if member.tier.demotion == fittest), default=0)
@@ -234,6 +236,9 @@ class Burst:
         return PAUSED if member.peer.name in self._paused else self.stragglers.demotion(member.peer.name)
 
     def _can_feed(self, member: Member) -> bool:
+        return self._is_fit(member) and not (member.holder and member.is_way_out and self._spares_gateways)
+
+    def _is_fit(self, member: Member) -> bool:
         return not (member.holder and self.stragglers.is_slow(member.peer.name)) or self._bears_slow_holders
 
     def _relieve_origin(self) -> None:
@@ -267,8 +272,10 @@ class Burst:
         """Acts on the reports. Returns the machines whose trees should be built again."""
         self._reviewed_at = now
         yield from self.stragglers.judge(self.members.values(), link_bytes_per_s, now)
-        holders = (member.peer.name for member in self.members.values() if member.holder)
-        self._bears_slow_holders = self.is_in_a_site and all(map(self.stragglers.is_slow, holders))
+        holders = [member for member in self.members.values() if member.holder]
+        quick = [member for member in holders if not self.stragglers.is_slow(member.peer.name)]
+        self._bears_slow_holders = self.is_in_a_site and not quick
+        self._spares_gateways = self.feeds_afar and not all(member.is_way_out for member in quick)
         for member in self.members.values():
             if not self._can_feed(member):
                 self._repair.cut(member.children)
