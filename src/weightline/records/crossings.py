@@ -67,6 +67,8 @@ class Visit(Data, tag="visit"):
     """It comes to send."""
     origin_failed: bool = False
     """The gateway adds this, if it has lately been unable to read the version at the origin."""
+    bytes_per_s: int = 0
+    """The most that it wants to be sent, with the packets' headers. It is 0 for no limit."""
 
 
 class Passage(Data):

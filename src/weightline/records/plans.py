@@ -40,6 +40,8 @@ class Crossing(Data):
     """The machine dials in order to send, since its site has no gateway."""
     bytes_per_s: int = 0
     """This stripe's share of the site's link, if that is known. More connections would bring no more."""
+    is_paced: bool = False
+    """The gateway is asked to keep to that share, which is then the configured one."""
 
 
 class Peer(Data):

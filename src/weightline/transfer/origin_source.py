@@ -79,6 +79,8 @@ LONGEST_PAUSE_S = 0.5
 
 A very low rate may come from a stall that waiting will not cure.
 """
+QUEUE_ANSWERS, USUAL_QUEUE_S, EASING_PER_S, MOST_EASING = 8, 0.015, 2.0, 0.12
+"""If the last answers were all late, a queue stands on the site's link, and the pace eases in proportion."""
 OTHER_COPIES_S = 5.0
 LOST_S = 30.0
 """A read that shows no progress for this long counts as lost.
@@ -118,6 +120,7 @@ class OriginSource:
         self._first_bytes_at = math.inf
         self._peak_bytes_per_s = self._peak_at = self._last_bytes_per_s = 0.0
         self._body_rates = deque[float](maxlen=32)
+        self._answers_s, self._quickest_answer_s = deque[float](maxlen=QUEUE_ANSWERS), math.inf
         self._quickest_range_s = self._range_bytes = 0.0
         self._connection_bytes_per_s = math.inf
         self._ahead_bytes = 0.0
@@ -157,6 +160,12 @@ class OriginSource:
 
     def expect(self, bytes_per_s: float) -> None:
         self._paced_bytes_per_s = bytes_per_s or math.inf
+
+    @property
+    def share_without_queue(self) -> float:
+        """The share of a nominal rate that the link seems to carry."""
+        late_s = max(min(self._answers_s.copy(), default=0.0) - self._quickest_answer_s - USUAL_QUEUE_S, 0.0)
+        return 1 - min(late_s * EASING_PER_S, MOST_EASING)
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
         self._unsent += pieces
@@ -340,6 +349,8 @@ class OriginSource:
                     silence.reschedule(asyncio.get_running_loop().time() + LOST_S)
         self._has_had_range = True
         self._reader.note_arrival(length, heads[0])
+        self._answers_s.append(heads[0] - asked_at)
+        self._quickest_answer_s = min(self._quickest_answer_s, self._answers_s[-1])
         if length >= file.chunk_bytes:
             now = time.monotonic()
             if now - asked_at < (self._quickest_range_s or math.inf):

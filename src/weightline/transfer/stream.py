@@ -249,7 +249,9 @@ class Streams:
                 raise UnreachableError(f"{stream.peer.name} answers there instead")
             if version:
                 stream.bond.on_bytes = self.tally.counter(crossing.site, sends=crossing.calling)
-                stream.send([frame_of(Visit(crossing.home, version, crossing.machine, crossing.calling))])
+                pace = crossing.bytes_per_s * crossing.is_paced
+                visit = Visit(crossing.home, version, crossing.machine, crossing.calling, bytes_per_s=pace)
+                stream.send([frame_of(visit)])
         except BaseException:
             stream.close()
             raise

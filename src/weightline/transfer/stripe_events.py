@@ -116,6 +116,8 @@ class Pace:
     """Holds the source to this share of the link."""
 
     bytes_per_s: float
+    is_nominal: bool = False
+    """It is a share of a configured rate, of which headers and other traffic take some."""
 
 
 @dataclass(slots=True)

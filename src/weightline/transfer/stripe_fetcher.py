@@ -130,6 +130,8 @@ class StripeFetcher:
         match action:
             case events.Read():
                 return self._read(action)
+            case events.Pace(bytes_per_s, True) if isinstance(self._source, OriginSource):
+                self._source.expect(bytes_per_s * self._source.share_without_queue)
             case events.Pace(bytes_per_s) if self._source:
                 self._source.expect(bytes_per_s)
             case events.Widen(connections) if isinstance(self._source, PeerSource):

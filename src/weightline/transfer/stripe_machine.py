@@ -216,7 +216,7 @@ class StripeMachine:
         # Ranges that are asked for together all end late, and the sites below never make that time up.
         even = self.router.route.site_bytes_per_s / max(sum(map(bool, self._stripes.lacking_bytes)), 1)
         if self.reading == ORIGIN and 0 < even < FAST_BYTES_PER_S:
-            self._actions.append(events.Pace(even))
+            self._actions.append(events.Pace(even, is_nominal=True))
             return
         # An agent that caps itself keeps the network's queues short anyway.
         if self.reading is None or around.capped:

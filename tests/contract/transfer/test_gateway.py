@@ -4,6 +4,7 @@ import asyncio
 import math
 import socket
 import threading
+import time
 from collections.abc import AsyncIterator
 from contextlib import closing
 from dataclasses import dataclass, field
@@ -190,3 +191,14 @@ async def test_requests_that_are_out_take_on_the_priority_of_a_start(
     await until(lambda: machine.transfers.fetched_bytes)
     assert not any(stream._aborted for stream in streams) or fetch.work().done_bytes == model.manifest.bytes
     await machine.finish(fetch, model)
+
+
+async def test_a_gateway_sends_no_faster_than_its_visitor_asks(model: Model, border: Border) -> None:
+    size = sum(map(len, model.content.values()))
+    crossing = replace(border.peer.crossing, bytes_per_s=size // 2, is_paced=True)
+    border.peer = replace(border.peer, crossing=crossing)
+    border.gateway.hold(model)
+    began_at = time.monotonic()
+    plan = FetchPlan((Route((border.peer,), 600.0),), stripes=1)
+    await border.visitor.finish(border.visitor.fetch(model, plan), model)
+    assert time.monotonic() > began_at + 1.5, "load can only make it later"

@@ -16,7 +16,7 @@ from weightline.common.config import OriginAccess
 from weightline.origin import bucket, layout
 from weightline.origin.server import StandIn
 from weightline.origin.store import Origin
-from weightline.records.plans import FetchPlan
+from weightline.records.plans import FetchPlan, Route
 from weightline.transfer import stripe_machine
 from weightline.transfer.origin_source import LEAST_PART_BYTES, PACED_AHEAD_S, PART_S, OriginSource
 
@@ -143,3 +143,22 @@ async def test_a_right_copy_at_the_origin_is_read_whichever_seems_the_newer(
         await writer.bucket.delete(key := (await writer.copies.place(copy)).key)
         await writer.bucket.put(key, noise(size, 2 if copy is copies[wrong] else 1))
     await (await rig.machine()).get(model, FetchPlan())
+
+
+async def test_a_sites_configured_pace_eases_while_every_answer_is_late(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    model, expect, paces = await rig.publish({"w": noise(4 * 2**20)}), OriginSource.expect, []
+    machine = await rig.machine()
+    origin = machine.transfers.context.origin_reader.origin
+    read = origin.read
+
+    async def behind_a_queue(file: Any, offset: int, *arguments: Any) -> Any:
+        await asyncio.sleep(0.5 if offset > 2**20 and min(paces) > 0.9e6 else 0)
+        async for buffer in read(file, offset, *arguments):
+            yield buffer
+
+    monkeypatch.setattr(origin, "read", behind_a_queue)
+    monkeypatch.setattr(OriginSource, "expect", lambda it, pace: paces.append(pace) or expect(it, pace))
+    await machine.get(model, FetchPlan((Route(site_bytes_per_s=10**6),), stripes=1))
+    assert paces[0] == 1e6 and 0.85e6 < min(paces) < 0.9e6

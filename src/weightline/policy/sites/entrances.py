@@ -250,8 +250,12 @@ class Entrances:
             peers,
             feed.origin_after_s if peers or not feed.sources else 0.0,
             last_resort,
-            int(self._wan_bytes_per_s) if self._wan_bytes_per_s < self._link_bytes_per_s else 0,
+            self._paced_bytes_per_s,
         )
+
+    @property
+    def _paced_bytes_per_s(self) -> int:
+        return int(self._wan_bytes_per_s) if self._wan_bytes_per_s < self._link_bytes_per_s else 0
 
     def _spares_for(self, outlet: Outlet, offer: Offer, stripe: int) -> list[Outlet]:
         in_turn = (outlet_for(offer, self.own.name, stripe + step) for step in range(len(offer.outlets)))
@@ -299,7 +303,7 @@ class Entrances:
         self, outlets: Iterable[Outlet], version: Version, size: int, bytes_per_s: int = 0
     ) -> tuple[Peer, ...]:
         return tuple(
-            gateway_at(outlet, site, self.own, size, bytes_per_s)
+            gateway_at(outlet, site, self.own, size, bytes_per_s, is_paced=self._paced_bytes_per_s > 0)
             for outlet in dict.fromkeys(outlets)
             if (site := self._feeder(outlet.site, version))
         )
@@ -331,7 +335,13 @@ class Entrances:
 
 
 def gateway_at(
-    outlet: Outlet, site: Site, home: Site, version_bytes: int, bytes_per_s: int = 0, calling: bool = False
+    outlet: Outlet,
+    site: Site,
+    home: Site,
+    version_bytes: int,
+    bytes_per_s: int = 0,
+    calling: bool = False,
+    is_paced: bool = False,
 ) -> Peer:
     """As a machine of `home` dials it, for one stripe of a version."""
     stripes = stripes_among_sites(version_bytes)
@@ -345,6 +355,7 @@ def gateway_at(
         lanes,
         calling,
         bytes_per_s // stripes,
+        is_paced,
     )
     return Peer(f"{site.name}/{outlet.gateway}", f"{site.name}/", outlet.address, crossing)
 

@@ -38,6 +38,11 @@ MEASURE_S = 1.5
 NEARLY, STARVED = 0.85, 0.2
 WORTH_WIDENING = 1.3
 """The lanes are doubled again for as long as that raises the rate so many times."""
+PACED_BYTES_PER_S = (16_000, 100e6)
+"""A faster link's queue holds whole chunks, and TCP alone shares it well (journal/paced-crossings.md)."""
+PACKET_COST_BYTES = 120
+"""Its headers, and its part of the acknowledgements that the same link carries for a relay."""
+CATCH_UP_S = 0.05
 
 
 class Bond:
@@ -54,6 +59,7 @@ class Bond:
         self._changed = threading.Condition()
         self._ended = threading.Event()
         self._workers = self._moved_bytes = 0
+        self._paced_bytes_per_s, self._send_at = math.inf, 0.0
 
     @classmethod
     def dialled(cls, first: socket.socket, lanes: int, enough_bytes_per_s: float) -> "Bond":
@@ -78,6 +84,11 @@ class Bond:
             lane.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             self._lanes = self._lanes | {number: lane}
             return self._changed.notify_all()
+
+    def pace(self, bytes_per_s: float) -> None:
+        """Many lanes at once would overflow a narrow link's queue, and each loss holds up the stream."""
+        least, most = PACED_BYTES_PER_S
+        self._paced_bytes_per_s = max(bytes_per_s, least) if 0 < bytes_per_s < most else math.inf
 
     def start(self, *further: Callable[[], None]) -> None:
         """Raises OSError, and has then closed everything."""
@@ -128,11 +139,20 @@ class Bond:
             following = self._next_with_room(number) if 8 * count >= SEGMENT_BYTES[0] else number
             _SEGMENT.pack_into(buffer, 0, count, following)
             self.on_bytes(0, count)  # First, since the other end may get bytes of a send that then fails.
-            self._lane(number).sendall(buffer[: _SEGMENT.size + count])
+            self._await_turn(lane := self._lane(number), count)
+            lane.sendall(buffer[: _SEGMENT.size + count])
             now = time.monotonic()
             recent_bytes = recent_bytes * math.exp((sent_at - now) / RATE_SPAN_S) + count
             number, sent_at = following, now
             self._moved_bytes += count
+
+    def _await_turn(self, lane: socket.socket, count: int) -> None:
+        if self._paced_bytes_per_s < math.inf:
+            if (wait_s := self._send_at - (now := time.monotonic())) > 0:
+                time.sleep(wait_s)
+            packets = count // lane.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) + 1
+            takes_s = (count + packets * PACKET_COST_BYTES) / self._paced_bytes_per_s
+            self._send_at = max(self._send_at, now - CATCH_UP_S) + takes_s
 
     def _next_with_room(self, last: int) -> int:
         lanes, ready = self._lanes, select.poll()

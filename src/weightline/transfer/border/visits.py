@@ -86,6 +86,7 @@ class Visits:
     async def see_through(self, stream: Stream, visit: Visit, passage: Passage) -> None:
         """Takes over an admitted stream. Raises OSError."""
         stream.bond.on_bytes = self._context.streams.tally.counter(visit.site, sends=not visit.calling)
+        stream.bond.pace(visit.bytes_per_s)
         if visit.calling:
             return self._put_through(stream, visit)
         self._counts[visit.site] += 1

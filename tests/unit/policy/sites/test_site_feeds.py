@@ -159,3 +159,15 @@ def test_sites_that_trickle_in_are_placed_in_batches_that_are_a_hop_apart() -> N
         placed_at = {site: tick for site, need in needs.items() if desk.feeds(site, need)} | placed_at
     assert len(set(placed_at.values())) <= 14
     assert max(placed_at[site] - int(site[1:]) for site in needs) <= 21
+
+
+@pytest.mark.parametrize(
+    ("link", "wan", "is_paced"), [(None, 4e6, True), (2e6, 4e6, False), (8e6, None, False)]
+)
+def test_gateways_are_paced_only_by_a_sites_configured_rate(link, wan, is_paced) -> None:
+    entrances = Entrances(link, wan)
+    entrances.neighbours = Neighbours("paris")
+    entrances.observe(VERSION, [None], False, Counter(), 0.0)
+    entrances.take({VERSION.name: (Feed((Outlet("oslo", "g", "h:1"),)),)})
+    [peer] = entrances.routed(VERSION.name, FetchPlan()).route(0).peers
+    assert peer.crossing.bytes_per_s * peer.crossing.is_paced == 1e6 * is_paced
