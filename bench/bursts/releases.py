@@ -207,6 +207,10 @@ def main() -> None:
             f"  {label}: mean {each.wait_mean_s:.2f}, p99 {each.wait_p99_s:.2f}, floor {each.floor_s:.2f} s"
         )
     print(*breakdown.lines, sep="\n")
+    if sites := workload.fleet.sites:
+        size = workload.models[-1].bytes
+        entered = (f"{summary.sites[site.name].received_bytes / size:.3f}" for site in sites[:10])
+        print("copies' worth into each site, counting every byte:", *entered)
     print(*(f"{key} {value:.3f}" for key, value in shown.items()), sep=", ", end="")
     print(f", fetched {summary.fetched_bytes / 1e9:.2f} GB, not ready {json.dumps(details.not_ready)}")
     # Mixed traffic may ask for more GPUs than there are. A burst never does.

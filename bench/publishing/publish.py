@@ -1,6 +1,6 @@
 """Times `Client.publish` against reading, hashing and uploading the same files, each alone and in parallel.
 
-    python -m bench.publishing.publish [CASE...] [--bucket] [--repeats 3] [--at-once 1] [--scratch DIR]
+    python -m bench.publishing.publish [CASE...] [--bucket] [--mirror] [--repeats 3] [--at-once 1]
 
 The three baselines use the publisher's libraries with none of its code. Each run has fresh random files in
 the page cache. With --bucket they come from a local S3 server. The cluster is a local one, with its stand-in.
@@ -137,6 +137,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", default=list(CASES), help=", ".join(CASES))
     parser.add_argument("--bucket", action="store_true")
+    parser.add_argument("--mirror", action="store_true", help="every publish also writes to a mirror")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--at-once", type=int, default=1)
     parser.add_argument("--scratch", type=Path, default=Path(tempfile.gettempdir()))
@@ -150,7 +151,7 @@ def main() -> None:
             bucket = S3Store("ready", config=server.options, client_options={"allow_http": True})
             os.environ.update(server.environment)
         cluster = LocalCluster(scratch / "cluster")
-        cluster.up(machines=1)
+        cluster.up(machines=1, mirror=arguments.mirror)
         stack.callback(cluster.down)
         client = stack.enter_context(cluster.client())
         described = ClusterFile.load(cluster.layout.cluster_file)
