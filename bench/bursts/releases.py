@@ -37,6 +37,7 @@ from weightline.lab.workloads.named import RECIPES, generate
 from weightline.policy.agent import layout
 from weightline.records.reasons import Code, WeightlineError
 
+THIS_CHECKOUT = Path(__file__).resolve().parents[2]
 UP = """
 from weightline.lab.blueprint import Options
 from weightline.lab.cluster import LocalCluster
@@ -48,8 +49,10 @@ LocalCluster(folder).up(**options)
 """
 FAULT = "from weightline.lab.cluster import LocalCluster; LocalCluster(given[0]).fault(*given[1:])"
 PUBLISH = """
+from inspect import signature
 from weightline.client import Client
-cluster_file, name, source, options = given
+cluster_file, name, source, options, delta = given
+options.update(delta if "base" in signature(Client.publish).parameters else {})
 options.update(parts={int(k): v for k, v in options["parts"].items()}) if "parts" in options else None
 Client.from_file(cluster_file).publish(name, source, **options)
 """
@@ -103,7 +106,7 @@ class Checkout(Release):
         options |= delta if self._has_deltas else {}
         if model.parts:
             options |= {"machines": model.machines, "parts": dict(enumerate(model.parts))}
-        self.run(PUBLISH, cluster_file, name, source, options)
+        self.run(PUBLISH, cluster_file, name, source, options, delta)
 
     def fill_disks(self, disks: Mapping[Path, list[Original]]) -> None:
         super().fill_disks(disks)
@@ -167,7 +170,7 @@ def main() -> None:
     add = parser.add_argument
     add("workload", help="a name as in `weightline workload`, or a file")
     add("--seed", type=int, required=True)
-    add("--checkout", type=Path, default=Path(__file__).parents[2], help="what to time. Default: this one")
+    add("--checkout", type=Path, default=THIS_CHECKOUT, help="what to time. Default: this one")
     add("--machines", type=int, help="another size of fleet")
     add("--sites", type=int, help="another number of sites")
     add(
@@ -188,7 +191,8 @@ def main() -> None:
                 if name in RECIPES
                 else load(name)
             )
-            checkout = Checkout(options.checkout, Path(scratch))
+            is_this = options.checkout.resolve() == THIS_CHECKOUT
+            checkout = Release() if is_this else Checkout(options.checkout, Path(scratch))
             if options.mirror:
                 workload = replace(workload, fleet=replace(workload.fleet, mirror=True))
             with (breakdown := Breakdown(workload)).sampling():
