@@ -260,6 +260,7 @@ class SharedNames:
                 latest = latest_save(catalog.state, name.rpartition(":")[0])
                 save = replace(save, taken_in_at=max(latest, self._sites.home.now()))
             await self._sites.home.submit(save)
+            self.imports.begin(name)  # Its name, or this site's first round, may have come only meanwhile.
             if not (self.is_guest or found.purged):
                 self._unnoted.put_nowait(found.claim)
         elif not found.is_free:

@@ -556,7 +556,6 @@ async def a_site_that_is_cut_off_can_use_what_it_imported_as_its_first_round_beg
     name = await w.publish_one()
     with patch.object(imports.Imports, "_has_older_peer", lambda _: True):
         w.e = await w.fleet.add("f", machines=0)
-        await _bring_a_disk(w, name)
     leader, find = w.e.leader, SharedNames._find_surely
 
     async def find_late(*arguments: Any) -> object:
@@ -566,7 +565,8 @@ async def a_site_that_is_cut_off_can_use_what_it_imported_as_its_first_round_beg
     assert not w.e.state.import_rounds
     with patch.object(SharedNames, "_find_surely", find_late):
         await leader.process.spawn(leader.core.names.make_known([name]))
-    await w.away(w.e)
+    await asyncio.sleep(1)
+    await w.away(w.e)  # A machine may list a copy at this very moment.
     await w.deploy(w.e, name)
 
 
