@@ -11,13 +11,15 @@
 - A copy came after its mark had ended, by the leader's advice or on a machine that joined.
 - A mark ended although a machine had the version's delta, since the index of deltas was asked for the version's name.
 
-**Fix.** A call that names a version which the site holds is answered only once its mark is committed, or has failed. A start waited for that already, so it waits no longer than before. The leader marks a copy in the step in which the catalog lists it, and a mark that a round has overtaken is made again at once.
+**Fix.** An import begins its mark again once it is committed. A call that names a version which the site holds is answered only once its mark is committed, or has failed. A start waited for that already, so it waits no longer than before. The leader marks a copy in the step in which the catalog lists it, and a mark that a round has overtaken is made again at once.
 
 | Option | Why not |
 |---|---|
 | Count a version as marked if its import began before the first round | The round's list is already written, so others could purge it |
 | Commit an import only after its mark | It puts a commit in front of every first start |
 | List a copy only once it is marked | Custody and feeding rest on that list, and must not wait for a store |
+
+The first fix marked only versions that the site held. But the lab imports before its machines come up, so the mark then raced the cut, and 1 of 12 runs still failed.
 
 **What is left.** A copy that comes with no call cannot start behind a cut that begins within a round trip of its listing. The others may then purge it, so no design can allow that start.
 

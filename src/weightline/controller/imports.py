@@ -137,9 +137,9 @@ class Imports:
                 self.begin(new.name)
 
     async def _try_to_mark(self, name: str) -> WeightlineError | None:
-        core, sites, present = self._core, self._sites, round_of(self._state)
+        core, sites = self._core, self._sites
         try:
-            if not present:
+            if not (present := round_of(self._state)):
                 return None
             taken = self._state.taken.get(name)
             peers = [*filter(sites.is_reachable, nearest_trusted(sites))]
@@ -158,13 +158,13 @@ class Imports:
                 await core.names.hearsay.record_rulings([verdict])
             elif verdict:
                 await core.submit(MarkImport(name, present.number))
+                if round_of(self._state) != present:  # Then that commit may have done nothing.
+                    asyncio.get_running_loop().call_soon(self.begin, name)
             return None if verdict else WeightlineError.of(being_retired(name))
         except WeightlineError as error:
             return error
         finally:
             del self._marking[name]
-            if round_of(self._state) != present:  # The commit of a mark in an earlier round does nothing.
-                self.begin(name)
 
     async def _mark_for(self, sender: Site, wanted: Wanted) -> bool | Ruling:
         core, state, name = self._core, self._state, wanted.version
