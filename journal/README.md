@@ -186,6 +186,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [test-phases](test-phases.md) | The suite in phases, a quick gate, and five causes of chance failures | |
 | [fault-testing](fault-testing.md) | The fault suite, and what it found | |
 | [record-check](record-check.md) | Every promise, and one check of all features together in a fleet | |
+| [record-check-of-0.9.0](record-check-of-0.9.0.md) | An independent record of mirrors, standbys, last copies, absent sites and the upgrade under faults | |
 | [undiagnosed-failures](undiagnosed-failures.md) | Failures of tests that 0.5.0 left unexplained | |
 | [fault-testing-pods](fault-testing-pods.md) | Pods under faults, and a review of the Kubernetes code | |
 | [simulating-faults](simulating-faults.md) | The seeded simulation of real controllers | |
