@@ -20,6 +20,7 @@ from tests.support.simulation.storage import MemoryEtcd, MemoryStore
 from weightline.catalog import operations
 from weightline.common.config import ControllerConfig, OriginAccess
 from weightline.controller.api import catalog as api
+from weightline.controller.api import paging
 from weightline.controller.core import Core
 from weightline.controller.neighbours import keep_telling_neighbours
 from weightline.controller.sweeping import keep_sweeping
@@ -43,6 +44,8 @@ def simulate_surroundings(rng: Random) -> None:
     for module in (operations, api, founding):
         module.monotonic = lambda: asyncio.get_running_loop().time()
         module.time = lambda: EPOCH_S + asyncio.get_running_loop().time()
+    # On a busy host, a listing would pause at other items in each run.
+    paging.time = SimpleNamespace(monotonic=lambda: asyncio.get_running_loop().time())
     lasting.secrets = SimpleNamespace(token_hex=lambda count: rng.randbytes(count).hex())
     layout.time = SimpleNamespace(time_ns=lambda: int((EPOCH_S + asyncio.get_running_loop().time()) * 1e9))
     layout.os = SimpleNamespace(urandom=Random(0).randbytes)
