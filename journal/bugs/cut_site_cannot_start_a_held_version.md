@@ -19,7 +19,7 @@
 | Commit an import only after its mark | It puts a commit in front of every first start |
 | List a copy only once it is marked | Custody and feeding rest on that list, and must not wait for a store |
 
-The first fix marked only versions that the site held. But the lab imports before its machines come up, so the mark then raced the cut, and 1 of 12 runs still failed.
+The first fix marked only versions that the site held. But the lab imports before its machines come up, so the mark then raced the cut, and 1 of 12 runs still failed. With the whole fix, none of 36 did.
 
 **What is left.** A copy that comes with no call cannot start behind a cut that begins within a round trip of its listing. The others may then purge it, so no design can allow that start.
 
