@@ -357,7 +357,7 @@ class Core:
     ) -> None:
         match asked:
             case GivingUp():
-                await self._holders.answer(machine, asked, send)
+                await self._holders.answer(machine, asked, send, self._senior_sites.holding)
             case Proving():
                 await self._senior_sites.answer(machine, asked, send)
             case Visited(id=number):

@@ -245,6 +245,8 @@ class Needed(Data, tag="needed"):
     """Who asks the origin. A guest's agent goes on with Proving."""
     may_rely: bool = False
     """Other sites' custodians may vouch, since the files are just those of the version that was named."""
+    has_seniors: bool = False
+    """Some site that could vouch seems to hold the version."""
 
 
 class Proving(Data, tag="proving"):

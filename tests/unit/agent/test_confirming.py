@@ -314,3 +314,25 @@ async def test_no_news_follows_the_answer_of_an_agent_that_was_paused(agent, mon
             await asyncio.sleep(0.01)
     await asyncio.sleep(0.01)
     assert heard[-1] == LookedElsewhere("m:1", called_off=True)
+
+
+@pytest.mark.parametrize("is_vouched", [False, True])
+async def test_hashing_gives_way_only_while_a_senior_site_may_vouch(agent, monkeypatch, is_vouched):
+    monkeypatch.setattr(confirming, "SLOW_HASH_S", 0.001)
+    asked, gave_way = [], []
+
+    async def lost_among(_, on_reading, ahead, **__):
+        gave_way.append(ahead)
+        on_reading()
+        return await asyncio.Future() if ahead else ("w",)
+
+    def controller(number: int):
+        asked.append(number)
+        turn = ProvingTurn(number, Turn(counts_s=0.0 if is_vouched else None))
+        return turn if asked[1:] else Needed(number, MODEL.files, may_rely=True, has_seniors=True)
+
+    agent.origin.origin = SimpleNamespace(bucket=SimpleNamespace(is_own=True))
+    agent.origin.lost_among, agent.controller = lost_among, controller
+    answer = await agent.first(is_answer)
+    assert (gave_way, answer.lost) == (([True], ()) if is_vouched else ([True, False], ("w",)))
+    assert not answer.problem

@@ -153,17 +153,24 @@ class Confirmations:
         return (answer or await self._ask_origin(order, needed)) if word.problem else word
 
     async def _ask_origin_first(self, order: ConfirmElsewhere, needed: Needed) -> LookedElsewhere:
-        """If a start waits while the origin hashes, another site may vouch sooner, and so spare it."""
-        hashing = threading.Event()
-        asking = [origin := asyncio.create_task(self._ask_origin(order, needed, hashing))]
+        """If a start waits while the origin hashes, another site may vouch sooner, and so spare it.
+
+        While one is likely to, the hashing gives way to that of versions for which none can.
+        """
+        hashing, first = threading.Event(), replace(order, ahead=order.ahead or needed.has_seniors)
+        asking = [origin := asyncio.create_task(self._ask_origin(first, needed, hashing))]
         try:
             while not (await asyncio.wait(asking, timeout=SLOW_HASH_S, return_when="FIRST_COMPLETED"))[0]:
                 if hashing.is_set() and not (order.ahead or asking[1:]):
                     question = Proving(0, order.version, by="reading")
                     asking.append(asyncio.create_task(self._await_other_sites(question, needed, False)))
-            return await origin if origin.done() or asking[1].result().problem else asking[1].result()
+            if not (origin.done() or asking[1].result().problem):
+                return asking[1].result()
+            if origin.done() or first == order:
+                return await origin
         finally:
             drop(*asking)
+        return await self._ask_origin(order, needed)
 
     async def _ask_origin(
         self, order: ConfirmElsewhere, needed: Needed, hashing: threading.Event | None = None

@@ -72,7 +72,11 @@ class Holders:
         self.uses_elsewhere, self.repeat_purge = uses_elsewhere, repeat_purge
 
     async def answer(
-        self, machine: str, asked: GivingUp, send: Callable[[Needed | HoldersReading | Vouched], None]
+        self,
+        machine: str,
+        asked: GivingUp,
+        send: Callable[[Needed | HoldersReading | Vouched], None],
+        seniors: Callable[[str], object] = lambda _: (),
     ) -> None:
         version = self._catalog.state.holdable(asked.version)
         # Just after a restore, a version that the image lacks may be saved all the same.
@@ -93,7 +97,9 @@ class Holders:
                 return send(Vouched(asked.id, None))
             provers: Provers = "trusted_site" if is_guest(self._catalog.state.sites) else "agent"
             may_rely = bool(saved) and len(self._catalog.state.sites) > 1
-            send(Needed(asked.id, files, saved if asked.hashes is None else None, 0, provers, may_rely))
+            has_seniors = may_rely and bool(seniors(asked.version))
+            told = saved if asked.hashes is None else None
+            send(Needed(asked.id, files, told, 0, provers, may_rely, has_seniors))
         return send(Vouched(asked.id, None))
 
     async def only_at_origin(self, name: str) -> Version | None:

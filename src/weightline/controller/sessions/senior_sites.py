@@ -49,14 +49,21 @@ class SeniorSites:
         except WeightlineError as error:
             return send(ProvingTurn(asked.id, problem=str(error)))
 
-    async def _rely(self, copy: str) -> Turn:
+    def holding(self, copy: str) -> list[str]:
+        """Those that may be asked, by their summaries."""
         sites, held = self._sites, self._catalog.state.holdable(copy)
         if sites.me is None or held is None or held.purged or held.origin_broken:
-            return Turn()
+            return []
         able = (n for n in nearest_trusted(sites) if may_hold(sites.home.known[n], held.terms))
         # A guest is not told what the others hold.
         holding = [n for n in able if sites.is_reachable(n) and (sites.me.guest or sites.holds(n, copy))]
-        asked, reliance = seniors(sites.me, copy, holding)[:SENIORS_ASKED], Reliance(copy, _identity(held))
+        return seniors(sites.me, copy, holding)[:SENIORS_ASKED]
+
+    async def _rely(self, copy: str) -> Turn:
+        sites, held = self._sites, self._catalog.state.holdable(copy)
+        if not (held and (asked := self.holding(copy))):
+            return Turn()
+        reliance = Reliance(copy, _identity(held))
         counts, _ = await ask_each(sites, asked, COUNT, reliance, ANSWER_S)
         reader = next(filter(counts.get, asked), None)
         return await sites.ask(reader, VOUCH, reliance, HOLD_S + ANSWER_S) if reader else Turn()

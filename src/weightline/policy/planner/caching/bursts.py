@@ -125,9 +125,13 @@ class BurstPrefetcher:
         early = sum(fetch.ready_at - now > (1 - _NEARLY_DONE_SHARE) * fetch_s for fetch in moving)
         lag_s = max(LEAST_LAG_S, _LAGGING_FETCH_TIMES * fetch_s) if rates.known else math.inf
         # A spare for a lone start would double its cost, so it gets one only once it is seen to lag.
-        lagging = any(fetch.ready_at - now > lag_s for fetch in moving)
+        lags = {fetch.ready_at - now > lag_s for fetch in moving}
         slots_each = max(len(fetch.waiting) for fetch in awaited)
         keep, begin = (round(_SPARE_SHARE * count) for count in (len(awaited), early))
+        lagging = int(True in lags)
+        if lags == {True} and not version.holders and len(self._index.state.sites) > 1:
+            # Most likely it is slow to enter the site, and a spare's victims would only compete for checks.
+            begin, lagging = max(begin, 1), 0
         return max(1, keep) * slots_each, begin * slots_each, lagging * slots_each
 
     def _trim(self, version: VersionState, surplus: int, now: float) -> None:

@@ -34,7 +34,7 @@ class CopyIndex:
     """The state that all parts of the planner share, and the only place that changes it."""
 
     def __init__(self, state: CatalogState, fleet: Fleet, rates: Rates, rng: Random) -> None:
-        self._state, self.rng = state, rng
+        self.state, self.rng = state, rng
         self.rates = rates
         self.fleet = fleet
         self.shared_files = SharedFiles()
@@ -102,14 +102,14 @@ class CopyIndex:
         self.shared_files.review(version)
 
     def _bases_of(self, name: str) -> list[tuple[VersionState, int]]:
-        ways = self._state.lineage.ways(name)
+        ways = self.state.lineage.ways(name)
         return [(base, way.bytes) for way in ways if (base := self.versions.get(way.base)) and base.at_hand]
 
     def set_inventory(self, host: MachineEntry, names: tuple[str, ...], now: float) -> None:
         before, host.held = host.held, dict.fromkeys(map(self.version, names))
         changed = [v for v in host.held if v not in before] + [v for v in before if v not in host.held]
         starts_of: dict[str, list[Start]] = {version.name: [] for version in changed if version in host.live}
-        for start in self._state.starts_on[host.name].values() if starts_of else ():
+        for start in self.state.starts_on[host.name].values() if starts_of else ():
             for name in start.spec.versions:
                 if name in starts_of:
                     starts_of[name].append(start)
@@ -129,26 +129,26 @@ class CopyIndex:
         """Its holders, but for those that have it in memory alone."""
         if not (version.record and version.record.terms.in_memory):
             return version.holders
-        inventories, hosts = self._state.inventories, (self.fleet.hosts[i] for i in members(version.holders))
+        inventories, hosts = self.state.inventories, (self.fleet.hosts[i] for i in members(version.holders))
         return sum(host.bit for host in hosts if version.name not in inventories[host.name].in_memory)
 
     def lasting(self, version: VersionState) -> Mask:
         """Its holders, but for those that would lose it in a reboot."""
-        inventories, on_disk = self._state.inventories, self.on_disk(version)
+        inventories, on_disk = self.state.inventories, self.on_disk(version)
         others = (self.fleet.hosts[i] for i in members(without(version.holders, on_disk)))
         return on_disk | sum(
             host.bit for host in others if inventories[host.name].outlasts_reboot(version.name)
         )
 
     def custody_on(self, host: MachineEntry) -> Collection[str]:
-        return self._state.custody_on.get(host.name, ())
+        return self.state.custody_on.get(host.name, ())
 
     def forget(self, host: MachineEntry, now: float) -> None:
         """Takes a machine that has no record, copy or start out of every set, so its bit can be reused."""
         for fetch in list(host.fetches.values()):
             self.end_fetch(fetch, now)
         self.hear(Report(host.name, 0, 0, 0, 0), now)
-        for lease in self._state.leases_on.get(host.name, {}).values():
+        for lease in self.state.leases_on.get(host.name, {}).values():
             self.version(lease.version).leased = without(self.version(lease.version).leased, host.bit)
         for version in list(host.protected):
             self.set_protected(host, version, False)
@@ -178,14 +178,14 @@ class CopyIndex:
                     self.dirty_versions[fetch.version] = None
 
     def review_standbys(self, host: MachineEntry) -> None:
-        host.standbys = [each for each in self._state.starts_on[host.name].values() if each.is_dispensable]
+        host.standbys = [each for each in self.state.starts_on[host.name].values() if each.is_dispensable]
         host.given_to_standbys = [name for each in host.standbys for name in self.given_to(each)]
         self.fleet.reindex(host)
         self.fleet.room_changed(host)
 
     def given_to(self, start: Start) -> list[str]:
         """The copies that its attachments and its reload keep on its machine."""
-        bindings = self._state.bindings_on.get(start.replica_id, {}).values()
+        bindings = self.state.bindings_on.get(start.replica_id, {}).values()
         names = [name for each in bindings for machine, name in each.leases if machine == start.machine]
         return [*names, start.reload.version] if start.reload else names
 
