@@ -79,8 +79,10 @@ LONGEST_PAUSE_S = 0.5
 
 A very low rate may come from a stall that waiting will not cure.
 """
-QUEUE_ANSWERS, USUAL_QUEUE_S, EASING_PER_S, MOST_EASING = 8, 0.015, 2.0, 0.12
+QUEUE_ANSWERS, EASING_PER_S, MOST_EASING = 8, 2.0, 0.12
 """If the last answers were all late, a queue stands on the site's link, and the pace eases in proportion."""
+OTHERS_PARTS = 0.75
+"""For this share of its own time, a part may wait behind those of other stripes, which is no queue."""
 OTHER_COPIES_S = 5.0
 LOST_S = 30.0
 """A read that shows no progress for this long counts as lost.
@@ -164,8 +166,9 @@ class OriginSource:
     @property
     def share_without_queue(self) -> float:
         """The share of a nominal rate that the link seems to carry."""
-        late_s = max(min(self._answers_s.copy(), default=0.0) - self._quickest_answer_s - USUAL_QUEUE_S, 0.0)
-        return 1 - min(late_s * EASING_PER_S, MOST_EASING)
+        late_s = min(self._answers_s.copy(), default=0.0) - self._quickest_answer_s
+        usual_s = OTHERS_PARTS * max(PART_S, LEAST_PART_BYTES / self._paced_bytes_per_s)
+        return 1 - min(max(late_s - usual_s, 0.0) * EASING_PER_S, MOST_EASING)
 
     def ask(self, pieces: Sequence[Piece], window_bytes: float, awaited: bool) -> None:
         self._unsent += pieces

@@ -1,5 +1,3 @@
-import pytest
-
 from tests.support.policy.planning import GB, Bench
 from weightline.policy.planner import Feature
 from weightline.policy.planner.index.copies import SLOW_FOR_S
@@ -234,18 +232,13 @@ def test_a_ramp_fetches_nothing_while_enough_holders_have_free_gpus():
     assert not bench.fetching("a:1")
 
 
-@pytest.mark.parametrize(("sites", "is_ready", "spares"), [(1, False, 1), (2, False, 0), (2, True, 1)])
-def test_no_last_copy_is_checked_for_a_spare_while_the_version_is_slow_to_enter_a_site(
-    sites, is_ready, spares
-):
-    bench, (slow,), _ = cold_burst(1, machines=2)
-    for number in range(sites):
-        bench.apply(Site(f"s{number}", own=not number))
-    (other,) = {"m0", "m1"} - {slow}
-    room = CustodyReport(ready_bytes=None if is_ready else GB)
-    bench.planner.heard(Report(other, 1, 1, 0, 0, custody=room), bench.now)
-    for second in range(1, 6):
+def test_a_fetch_from_beyond_its_site_gets_a_spare_only_once_it_has_had_time_to_begin():
+    bench, (slow,), _ = cold_burst(1)
+    for site in (Site("here", own=True), Site("there")):
+        bench.apply(site)
+    for second in range(1, 13):
         bench.now += 1
         bench.progress(slow, "a:1", second / 100, rate=GB / 10)
         bench.step()
-    assert len(bench.fetching("a:1") - {slow}) == spares
+        assert second > 9 or bench.fetching("a:1") == {slow}
+    assert len(bench.fetching("a:1") - {slow}) == 1

@@ -14,6 +14,8 @@ _HORIZON_FETCH_TIMES = 1.1
 _RATE_MARGIN = 0.7
 """In standard deviations of the estimate, so it is large only while a burst is young."""
 _LAGGING_FETCH_TIMES = 1.5
+_ENTERING_S = 10.0
+"""A fetch from beyond its site takes seconds to begin, so it is not said to lag before this."""
 _STARTS_PER_CLUMP = (35.0, 0.25)
 """The lesser of so many, and so many for each machine, since a small fleet has small bursts."""
 _GROWTH = 0.6
@@ -125,13 +127,10 @@ class BurstPrefetcher:
         early = sum(fetch.ready_at - now > (1 - _NEARLY_DONE_SHARE) * fetch_s for fetch in moving)
         lag_s = max(LEAST_LAG_S, _LAGGING_FETCH_TIMES * fetch_s) if rates.known else math.inf
         # A spare for a lone start would double its cost, so it gets one only once it is seen to lag.
-        lags = {fetch.ready_at - now > lag_s for fetch in moving}
+        entering_s = _ENTERING_S * (not version.holders and len(self._index.state.sites) > 1)
+        lagging = any(f.ready_at - now > lag_s and now >= f.began_at + entering_s for f in moving)
         slots_each = max(len(fetch.waiting) for fetch in awaited)
         keep, begin = (round(_SPARE_SHARE * count) for count in (len(awaited), early))
-        lagging = int(True in lags)
-        if lags == {True} and not version.holders and len(self._index.state.sites) > 1:
-            # Most likely it is slow to enter the site, and a spare's victims would only compete for checks.
-            begin, lagging = max(begin, 1), 0
         return max(1, keep) * slots_each, begin * slots_each, lagging * slots_each
 
     def _trim(self, version: VersionState, surplus: int, now: float) -> None:
