@@ -659,6 +659,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [link_into_the_models_folder_saves_old_weights](bugs/link_into_the_models_folder_saves_old_weights.md) | An image's earlier weights were saved if a layer replaced them through a link |
 | [links_to_a_shared_file_starve_its_check](bugs/links_to_a_shared_file_starve_its_check.md) | Arriving versions voided a start's read |
 | [list_omits_a_replaced_sites_versions](bugs/list_omits_a_replaced_sites_versions.md) | Lists lacked the versions of a site that was replaced |
+| [listing_misses_a_replaced_object](bugs/listing_misses_a_replaced_object.md) | The own origin's listing could show neither an object nor its replacement |
 | [lists_deny_a_version_of_another_site](bugs/lists_deny_a_version_of_another_site.md) | Lists said that there is no such version, of one that another site had saved |
 | [lists_hide_why_they_are_empty](bugs/lists_hide_why_they_are_empty.md) | Some lists hid why they were empty |
 | [live_deployment_lies_under_a_tombstone](bugs/live_deployment_lies_under_a_tombstone.md) | A live deployment kept its deleted namesake's id, and a later restore stopped its servers |

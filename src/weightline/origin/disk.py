@@ -10,7 +10,6 @@ import shutil
 import threading
 import time
 from bisect import bisect_left, bisect_right, insort
-from contextlib import suppress
 from functools import lru_cache, partial
 from pathlib import Path
 
@@ -123,8 +122,10 @@ class ObjectFiles:
             for after in following:
                 if not after.startswith(prefix):
                     return page
-                with suppress(FileNotFoundError):
+                try:
                     page.append((after, os.stat(self.path(after))))
+                except FileNotFoundError:
+                    break  # A later key may have replaced it, and a listing must show one of the two.
             if not following:
                 break
         return page

@@ -121,3 +121,18 @@ def test_an_object_that_was_read_lately_is_not_served_once_it_cannot_be_opened(t
     monkeypatch.setattr(disk, "SharedFile", Mock(side_effect=PermissionError))
     with pytest.raises(PermissionError):
         objects.open("v1/a")
+
+
+def test_a_listing_shows_an_object_or_the_one_that_has_replaced_it_meanwhile(tmp_path):
+    objects = disk.ObjectFiles(tmp_path / "origin")
+    for key in ("v1/list/1", "v1/witness"):
+        objects.keep(key, objects.draft())
+
+    def replace_first(key: str) -> str:
+        del objects.path
+        objects.keep("v1/list/2", objects.draft())
+        objects.delete("v1/list/1")
+        return objects.path(key)
+
+    objects.path = replace_first
+    assert [key for key, _ in objects.list("v1/", "", 10)] == ["v1/list/2", "v1/witness"]
