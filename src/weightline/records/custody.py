@@ -113,6 +113,7 @@ class CustodyReport(Data):
     reserve_bytes: int = 0
     """The part of its reserve that must be free space."""
 
-    def can_begin(self, size: float = inf) -> bool:
-        """Whether a fetch of that size would begin at once: it has all its room, or most of the reserve."""
-        return self.ready_bytes is None or self.ready_bytes >= min(size, self.reserve_bytes / 2 or size)
+    def can_begin(self, size: float = inf, is_awaited: bool = True) -> bool:
+        """Whether a fetch of that size would begin at once. Most of the reserve will do if a start waits."""
+        head_start_bytes = self.reserve_bytes / 2 * is_awaited
+        return self.ready_bytes is None or self.ready_bytes >= min(size, head_start_bytes or size)

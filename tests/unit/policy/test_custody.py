@@ -570,6 +570,23 @@ def test_a_machine_whose_fetch_waits_for_room_feeds_nobody(has_reserve):
     assert set(cluster.holders("huge:1")) == roomless | roomy
 
 
+def test_a_machine_that_no_start_waits_for_feeds_nobody_on_the_strength_of_its_reserve():
+    sole = [manifest_of(f"sole:{n}", **{f"sole{n}": 900 * MB}) for n in range(6)]
+    cluster = Cluster(10, HUGE, *sole)
+    for n in range(6):
+        cluster.cache(f"sole:{n}", f"m{n}")
+    cluster.run(2)
+    cluster.answer = lambda _: False
+    for node in cluster.nodes.values():
+        node.is_hung = True
+    cluster.scheduler.submit(commands.WarmVersion("huge:1", 10, False), cluster.now)
+    cluster.scheduler.submit(commands.CreateStarts("key", StartSpec("huge:1", 1), 4), cluster.now)
+    cluster.run(1)
+    plans = {name: node.agent.state._guidance.plans.get("huge:1") for name, node in cluster.nodes.items()}
+    feeders = {route.peers[0].name for n in range(6, 10) for route in plans[f"m{n}"].routes if route.peers}
+    assert all(plans.values()) and feeders <= {f"m{n}" for n in range(6, 10)}
+
+
 @pytest.mark.parametrize(("is_lost", "machines"), [(False, 3), (True, 4), (True, 5)])
 def test_a_large_rescue_leaves_a_receiver_for_another_last_copy(is_lost, machines):
     cluster = holding(1, machines, cap_bytes=2000 * MB)

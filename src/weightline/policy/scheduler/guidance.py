@@ -349,17 +349,18 @@ class Guide:
     def _receiver(self, name: str, version: str) -> Receiver:
         copy = self._fetching[name][version]
         work = work_on(report := self._cache.reports.get(name), copy)
+        is_awaited = self._is_awaited(name, version)
         if is_delta(version):
             share = work if copy == version else _work_on_share(report, version)
             roomless = bool(share and share.reason and share.reason.code is Code.NO_DISK_SPACE)
         elif work:
             roomless = work.reason is not None and work.reason.cause == "last_copy"
         else:
-            room = report.custody if report else None
-            roomless = room is not None and not room.can_begin(cargo.bytes_of(self._cache.state, copy))
+            room, size = report.custody if report else None, cargo.bytes_of(self._cache.state, copy)
+            roomless = room is not None and not room.can_begin(size, is_awaited)
         work = work if copy == version else _work_on_share(report, version)
         is_way_out = self._entrances.is_way_out(name)
-        return Receiver(self._peer(name), self._is_awaited(name, version), work, roomless, is_way_out)
+        return Receiver(self._peer(name), is_awaited, work, roomless, is_way_out)
 
     def _sources(self, version: str, swarm: _Swarm, receivers: dict[str, Receiver]) -> list[str]:
         holders = self._cache.state.sources(version)
