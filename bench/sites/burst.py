@@ -3,7 +3,7 @@
     python -m bench.sites.burst sites-burst --seed 1 [--empty] [--rival alone|torrent]
 
 `alone` takes the gateways away, so that each site pulls from the origin for itself. `torrent` runs libtorrent
-on every machine of the burst, over the same links. The last line is the worst site's figure.
+on every machine of the burst, over the same links. The last line is the worst living site's figure.
 """
 
 import argparse
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from weightline.lab.bench.run import bench_new_cluster
 from weightline.lab.workloads.fleet import ORIGIN
-from weightline.lab.workloads.model import StartEvent, Workload
+from weightline.lab.workloads.model import FaultEvent, StartEvent, Workload
 from weightline.lab.workloads.named import generate
 from weightline.lab.workloads.summary import Traffic
 
@@ -64,7 +64,8 @@ def show(workload: Workload, waits: dict[str, float], traffic: dict[str, Traffic
         f"{max(traffic[site].received_bytes for site in floors) / size:.2f} entered a site; "
         f"the median site took {median(ratios.values()):.2f} floors"
     )
-    print(f"figure {workload.name} = {max(ratios.values()):.3f}")
+    dead = {e.target for e in workload.events if isinstance(e, FaultEvent) and e.kills}
+    print(f"figure {workload.name} = {max(r for s, r in ratios.items() if f'site:{s}' not in dead):.3f}")
 
 
 def main() -> None:
