@@ -121,3 +121,19 @@ A model that wrote none of these changes checked each against its promise.
 | `test_disk_contract` | `RemoveSpare` must raise where it keeps the file | It is stricter. The link that follows still shows that the file stayed |
 | `test_a_machine_whose_only_free_gpu_is_bad_stays_in_use` | The GPU goes bad after the others have started, and is set aside only at a failure that follows the success elsewhere | Not yet checked by another. The old order of events was also that of an outage, and the machine must still stay in use |
 | The breakage in `test_hardware` | It switches off `_is_proven`, since the witnesses are now only a part of the proof | Not yet checked by another. It must still be noticed as the same violation |
+
+## Tests that changed last before 0.9.0
+
+A model that wrote none of these changes checked each one. Changes that only add cases or follow a new name are left out.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The judge of storms | A replica on a rotten copy is excused only once an agent has stopped it for that | It is stricter. The referee still requires wrong bytes for such a stop |
+| The judge of mirrors | A file that the mirror had to clear is no longer excused | It is stricter |
+| The simulations' clock | Listings pause by the simulated clock | It holds. Pauses by the real clock came only on a busy host, and kept a seed from repeating |
+| `a_mark_puts_no_round_trip_before_a_first_use` | The network has no rare delays, and the limit falls from 1.2 s to 0.7 s | It is stricter. A second round trip to the store still takes 1.2 s |
+| The simulation of hardware | Two models fail on the bad GPU, and a machine may be closed to the bad model alone | It follows the new rule, and so allows more for the bad model. It is stricter for all others, since two new bad models imitate bad hardware |
+| The breakage in `test_hardware` | It switches off `common_models`, and no longer `_is_proven` | It holds, now that the unit tests of the next row guard `_is_proven` again |
+| The tests in `test_bad_gpus` that expect nothing to be set aside | Nothing, but one model's failures can no longer set a GPU aside | **They had become looser.** Without `_is_proven`, 1 failed where 12 had, and without `LEAST_ODDS` or `_setup` none did. They now also require that no GPU is named, and 13, 1 and 1 fail. The checker made this change |
+| The tests in `test_bad_gpus` that expect a GPU to be set aside | Two models take turns. Under one deployment the GPU is only named | They follow the new rule, which does less for a fleet with one model. In 400 s a deployment that filled its fleet lost 71 servers on that GPU, where it had lost 3 |
+| The fault suites of reloads and standbys | They share their command line | They are the same, with the same defaults and judges |

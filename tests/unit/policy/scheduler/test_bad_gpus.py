@@ -46,6 +46,13 @@ def aside(fleet: Fleet) -> dict[str, object]:
     return {m.name: found for m in machines if (found := "all" if m.set_aside_until else m.set_aside_gpus)}
 
 
+def blamed(fleet: Fleet) -> dict[str, object]:
+    """With the GPUs that are only named. One model's failures lead to no more than that."""
+    return {m.name: (*m.accused_gpus,) for m in fleet.catalog.machines.values() if m.accused_gpus} | aside(
+        fleet
+    )
+
+
 def set_duty(fleet: Fleet, duty: Duty, *gpus: int, machine: str = "m0") -> commands.Outcome:
     return fleet.submit(commands.SetDuty((machine,), duty, gpus=gpus))
 
@@ -86,7 +93,7 @@ def test_a_machine_whose_only_free_gpu_is_bad_stays_in_use():
         ask(fleet)
     stop(fleet, [start for start in starts if start.machine == "m1"][:1])
     assert ask(fleet)[0].state is State.RUNNING
-    assert not aside(fleet), "so far, an outage would explain it as well"
+    assert not blamed(fleet), "so far, an outage would explain it as well"
     ask(fleet)
     assert not aside(fleet) and "GPU 3 of m0" in fleet.scheduler.notices(fleet.now)[0]
     ask(fleet, version="b:1")
@@ -160,7 +167,7 @@ def test_a_model_that_has_failed_on_good_gpus_before_blames_no_gpu_or_machine():
     for _ in range(3):
         ask(fleet, 4, machine="m0")
         ask(fleet, machine="m1")
-        assert not aside(fleet)
+        assert not blamed(fleet)
 
 
 def test_a_gpu_that_has_failed_several_untried_releases_is_used_last_until_they_run_elsewhere():
@@ -172,7 +179,7 @@ def test_a_gpu_that_has_failed_several_untried_releases_is_used_last_until_they_
     for release in releases:
         assert ask(fleet, **release)[0].state is State.FAILED
     stop(fleet, others)
-    assert not aside(fleet) and fleet.scheduler._faulty.suspects(StartSpec("a:1", 1)) == ["m0"]
+    assert not blamed(fleet) and fleet.scheduler._faulty.suspects(StartSpec("a:1", 1)) == ["m0"]
     for release in releases:
         ask(fleet, **release)
     assert aside(fleet) == {"m0": (3,)}
@@ -191,11 +198,11 @@ def test_a_release_that_breaks_while_its_old_servers_run_sets_nothing_aside(free
     for _ in range(6):
         ask(fleet, free_gpus)
         fleet.run(6)
-        assert not aside(fleet)
+        assert not blamed(fleet)
     fleet.breaks = lambda _: False
     ask(fleet, max(1, free_gpus - 1))
     fleet.run(20)
-    assert not aside(fleet)
+    assert not blamed(fleet)
 
 
 def test_old_servers_vouch_for_no_release_that_now_fails_on_many_machines():
@@ -204,7 +211,7 @@ def test_old_servers_vouch_for_no_release_that_now_fails_on_many_machines():
     fleet.breaks = lambda start: start.name != old.name
     for _ in range(5):
         ask(fleet, 5)
-        assert not aside(fleet)
+        assert not blamed(fleet)
 
 
 def test_one_success_after_an_outage_proves_nothing_against_the_gpus_that_it_hit():
@@ -219,7 +226,7 @@ def test_one_success_after_an_outage_proves_nothing_against_the_gpus_that_it_hit
         ask(fleet, 2)
     fleet.breaks = lambda _: False
     stop(fleet, spared)
-    assert ask(fleet)[0].machine == "m2" and not aside(fleet)
+    assert ask(fleet)[0].machine == "m2" and not blamed(fleet)
 
 
 def test_a_release_that_fails_on_one_kind_of_machine_sets_no_gpu_aside():
@@ -229,7 +236,7 @@ def test_a_release_that_fails_on_one_kind_of_machine_sets_no_gpu_aside():
     ask(fleet, 7, "b:1", machine="small")
     fleet.breaks = lambda start: start.machine == "small" and start.spec.version == "a:1"
     churn(fleet, 6)
-    assert not aside(fleet)
+    assert not blamed(fleet)
 
 
 def test_a_release_that_fails_at_random_sets_no_gpu_aside():
@@ -238,7 +245,7 @@ def test_a_release_that_fails_at_random_sets_no_gpu_aside():
     fleet.breaks = lambda start: fates.setdefault(start.name, rng.random() < 0.5)
     for _ in range(30):
         churn(fleet, 1)
-        assert not any(machine.set_aside_gpus for machine in fleet.catalog.machines.values())
+        assert not any(machine.accused_gpus for machine in fleet.catalog.machines.values())
 
 
 def test_at_most_a_third_of_the_gpus_are_set_aside(monkeypatch):
