@@ -21,8 +21,13 @@ FAILOVER_S = 4.0
 """The same when its controller went quiet, which the agent first has to notice."""
 REVIVAL_S = 3.0
 """A controller that is heard again needs this long to notice which of its agents have gone meanwhile."""
-S_AN_ARRIVAL, MOST_FOR_ARRIVALS_S = 0.02, 3.0
-"""After a deafness, each machine that shows up gives the rest more time: they may be queuing behind it."""
+S_AN_ARRIVAL, MOST_FOR_ARRIVALS_S, LATEST_S = 0.02, 3.0, 8.0
+"""After a deafness, each machine that gets through gives the rest more time, as they may be next to.
+
+That reaches only so far ahead, and puts off the judgement only so long in all.
+"""
+FIRST_RETURN_S = 10.0
+"""A new machine that tires of the line takes this long to be back in it, if the controllers are swamped."""
 STALL_NOTICE_S = 5.0
 SEARCHED_HOLDINGS = 32
 """A report with more is indexed."""
@@ -70,6 +75,7 @@ class Telemetry:
         self._relaying: set[str] = set()
         self._presence: dict[str, Presence] = {}
         self._silent_at: dict[str, float] = {}
+        self._in_line_until: dict[str, float] = {}
         self._advanced_at: dict[str, dict[str, float]] = {}
         self._attempted_at: dict[str, float] = {}
 
@@ -129,6 +135,14 @@ class Telemetry:
                 claimed[machine] = None
                 self._set(machine, Presence.HEARD)
 
+    def hear_in_line(self, machines: Iterable[str], awake_s: float) -> None:
+        """Their agents wait to be registered. However long that takes, they are not silent meanwhile."""
+        for machine in machines:
+            if self.presence(machine) is Presence.UNKNOWN:
+                self._count_arrival(machine)
+                until_s = awake_s + (FAILOVER_S if machine in self._presence else FIRST_RETURN_S)
+                self._in_line_until[machine] = max(until_s, self._in_line_until.get(machine, 0.0))
+
     def release(self, controller: str, machines: Iterable[str], silent_at: float) -> None:
         claimed = self._claimed.setdefault(controller, {})
         for machine in machines:
@@ -159,8 +173,9 @@ class Telemetry:
             del self._revived_at[machine]
             if self.homes(machine):
                 self._set(machine, Presence.HEARD)
-        for machine in [machine for machine, at in self._silent_at.items() if at <= awake_s]:
-            if awake_s >= self._arriving_until_s or machine not in self.unsure:
+        in_line = self._in_line_until = {name: at for name, at in self._in_line_until.items() if at > awake_s}
+        for machine in [name for name, at in self._silent_at.items() if at <= awake_s]:
+            if machine not in in_line and (awake_s >= self._arriving_until_s or machine not in self.unsure):
                 self._set(machine, Presence.SILENT)
 
     def hear(self, news: Report | Inventory, now: float) -> bool:
@@ -288,10 +303,16 @@ class Telemetry:
             self._set(machine, Presence.UNKNOWN)
             self._silent_at[machine] = max(silent_at, self._judges_from_s)
 
-    def _set(self, machine: str, presence: Presence) -> None:
-        if presence is Presence.HEARD and machine in self.unsure:
+    def _count_arrival(self, machine: str) -> None:
+        if machine in self.unsure and machine not in self._in_line_until:
             until_s = max(self._arriving_until_s, self._awake_s) + S_AN_ARRIVAL
-            self._arriving_until_s = min(until_s, self._awake_s + MOST_FOR_ARRIVALS_S)
+            latest_s = min(self._awake_s + MOST_FOR_ARRIVALS_S, self._judges_from_s + LATEST_S)
+            self._arriving_until_s = min(until_s, latest_s)
+
+    def _set(self, machine: str, presence: Presence) -> None:
+        if presence is Presence.HEARD:
+            self._count_arrival(machine)
+        self._in_line_until.pop(machine, None)
         self._silent_at.pop(machine, None)
         self.unsure.discard(machine)
         if self._presence.get(machine) is not presence:

@@ -5,11 +5,14 @@ from unittest.mock import Mock
 
 import pytest
 
+from tests.support.agent.scene import SPEC
 from weightline.controller.clock import TICK_S, Clock
 from weightline.controller.sessions import agents
 from weightline.controller.sessions.agents import AgentSessions
+from weightline.controller.sessions.relay import Relay
 from weightline.net.channel import frame
-from weightline.protocol.messages import Heartbeat
+from weightline.policy.telemetry import FAILOVER_S, Telemetry
+from weightline.protocol.messages import Heartbeat, Hello
 from weightline.records.reports import Presence
 
 
@@ -82,3 +85,28 @@ def test_long_waits_for_a_core_silence_nobody(machines, waits_s):
         clock.tick()
         sessions.tick()
     assert {call.args[1] for call in relay.pass_presence.call_args_list} == {Presence.HEARD}
+
+
+@pytest.mark.parametrize(("on_record", "counts"), [(None, True), ("this", True), ("another", False)])
+def test_all_controllers_hear_of_an_agent_that_waits_to_be_registered(on_record, counts):
+    clock, relay = SimpleNamespace(awake_s=0.0, listening_s=0.0), Mock()
+    catalog = Mock(state=Mock(machines={"m0": Mock(process_id=on_record)} if on_record else {}))
+    sessions = AgentSessions(clock, catalog, Mock(still_s=0.0, starting=True), relay, Mock())
+    session = agents._Session("m0", Mock())
+    for message in (Heartbeat(), Hello("this", 0, 0, SPEC), Heartbeat()):
+        sessions._receive(session, message)
+    assert not relay.pass_in_line.called
+    clock.awake_s += 0.5
+    sessions._receive(session, Heartbeat())
+    assert relay.pass_in_line.call_count == counts
+
+
+async def test_the_relay_tells_the_telemetry_who_is_in_line():
+    telemetry, mesh = Telemetry(), Mock()
+    relay = Relay(Mock(listening_s=FAILOVER_S - 1), mesh, telemetry)
+    telemetry.expect("m0", 0)
+    relay.pass_in_line("m0")
+    relay._flush()
+    telemetry.tick(FAILOVER_S)
+    assert telemetry.presence("m0") is Presence.UNKNOWN
+    assert mesh.send_to_others.call_args.args[0].in_line == ("m0",)

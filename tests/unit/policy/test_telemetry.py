@@ -1,3 +1,5 @@
+import pytest
+
 from weightline.policy.telemetry import FAILOVER_S, RECONNECT_S, Telemetry
 from weightline.records.reasons import Code
 from weightline.records.reports import CopyWork, Phase, Presence, Report
@@ -95,3 +97,42 @@ def test_a_fleet_that_is_still_streaming_back_after_an_outage_is_not_called_sile
 
 def test_a_trickle_of_machines_does_not_put_off_the_judgement_of_the_rest():
     assert silent_at(arrivals_a_tick=1, ticks=100)["gone"] <= FAILOVER_S + 0.1
+
+
+def test_a_long_stream_of_returns_puts_off_the_judgement_only_so_long():
+    telemetry, names = connected(), [f"n{number}" for number in range(2400)]
+    for name in (*names, "gone"):
+        telemetry.expect(name, 0)
+    telemetry.set_deaf(True, 0)
+    telemetry.set_deaf(False, 0)
+    for tick in range(121):
+        telemetry.claim("c1", names[6 * tick :][:6])
+        telemetry.tick(tick / 10)
+    assert telemetry.presence("gone") is Presence.SILENT
+
+
+@pytest.mark.parametrize("after_an_outage", [False, True])
+def test_machines_in_line_are_not_silent_however_long_it_is_and_one_that_is_gone_is(after_an_outage):
+    telemetry, names = connected(), [f"n{number}" for number in range(100)]
+    for name in (*names, "gone", "leaves"):
+        telemetry.expect(name, 0)
+    telemetry.set_deaf(after_an_outage, 0)
+    telemetry.set_deaf(False, 0)
+    times: dict[str, float] = {}
+    for tick in range(600):
+        telemetry.hear_in_line(names + ["leaves"] * (tick <= 200), tick / 10)
+        telemetry.tick(tick / 10)
+        silent = (each for each in (*names, "gone", "leaves") if telemetry.presence(each) is Presence.SILENT)
+        times = dict.fromkeys(silent, tick / 10) | times
+    assert times == {"gone": FAILOVER_S, "leaves": 20 + FAILOVER_S}
+
+
+def test_a_machine_that_has_left_the_line_is_judged_as_any_other():
+    telemetry = connected()
+    telemetry.hear_in_line(["new"], 0)
+    telemetry.expect("new", 0)
+    telemetry.claim("c0", ["new"])
+    telemetry.hear_in_line(["new"], 0)
+    telemetry.release("c0", ["new"], silent_at=1)
+    telemetry.tick(1)
+    assert telemetry.presence("new") is Presence.SILENT

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import OrderedDict, deque
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
@@ -96,6 +97,8 @@ log = logging.getLogger(__name__)
 class _Session:
     name: str
     channel: Channel[FromAgent]
+    process_id: str = ""
+    called_s: float = math.inf
     incarnation: int = 0
     level: int = 0
     orders: Orders | None = None
@@ -351,6 +354,8 @@ class AgentSessions:
         active = self._sessions.get(session.name) is session
         if active:
             self._mark_heard(session.name)
+        elif isinstance(message, Heartbeat) and self._is_in_line(session):
+            self._relay.pass_in_line(session.name)
         if active and isinstance(message, Heartbeat) and session.manifest_bytes:
             self._send_more(session)
         match message:
@@ -365,6 +370,7 @@ class AgentSessions:
                 self._reject(session, Reason(Code.BAD_CONFIG, too_old(f"the agent of {session.name}")))
             case Hello():
                 self._hellos_s.append(self._clock.awake_s)
+                session.process_id, session.called_s = message.process_id, self._clock.awake_s
                 self._waiting[session] = message
                 self._greet_waiting()
             # The name comes from the certificate, so no agent can speak for another machine.
@@ -391,6 +397,12 @@ class AgentSessions:
             case Answer():
                 session.open_questions.discard(message.id)
                 self.on_answer(session.name, message)
+
+    def _is_in_line(self, session: _Session) -> bool:
+        """Another process under its name says nothing of a machine, and is waiting for its silence."""
+        machine = self._catalog.state.machines.get(session.name)
+        is_rival = machine is not None and machine.process_id != session.process_id
+        return self._catalog.loaded and session.called_s < self._clock.awake_s and not is_rival
 
     def _echo_for(self, session: _Session, active: bool) -> bytes:
         behind_s = self._health.still_s + (LONGEST_PAUSE_S if session.orders_timer else 0)

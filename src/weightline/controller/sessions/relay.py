@@ -37,6 +37,7 @@ class Relay:
         self._mesh = mesh
         self._telemetry = telemetry
         self._presence: dict[str, Presence] = {}
+        self._in_line: dict[str, None] = {}
         self._inventories: dict[str, Inventory] = {}
         self._reports: dict[str, Report] = {}
         self._skimmed: dict[str, None] = {}
@@ -68,6 +69,10 @@ class Relay:
 
     def pass_presence(self, machine: str, presence: Presence) -> None:
         self._presence[machine] = presence
+        self._flush_soon()
+
+    def pass_in_line(self, machine: str) -> None:
+        self._in_line[machine] = None
         self._flush_soon()
 
     def pass_news(self, news: Report | Inventory) -> None:
@@ -124,6 +129,7 @@ class Relay:
         telemetry.release(controller, news.silent, listening_s)
         telemetry.set_relaying(controller, True, listening_s)
         telemetry.claim(controller, news.arrived)
+        telemetry.hear_in_line(news.in_line, listening_s)
         for machine in news.arrived:
             self.on_arrival(machine)
         if self._generation and news.generation not in (0, self._generation):
@@ -172,7 +178,8 @@ class Relay:
             for wanted in (Presence.HEARD, Presence.UNKNOWN, Presence.SILENT)
         )
         items: list[Inventory | Report] = [*self._inventories.values(), *self._reports.values()]
-        self._presence, self._inventories, self._reports = {}, {}, {}
-        for news in self._in_parts(AgentNews(False, arrived, left, silent), items):
+        first = AgentNews(False, arrived, left, silent, in_line=tuple(self._in_line))
+        self._presence, self._in_line, self._inventories, self._reports = {}, {}, {}, {}
+        for news in self._in_parts(first, items):
             self._mesh.send_to_others(news)
             self.receive(self._mesh.name, news)
