@@ -126,7 +126,7 @@ async def clear(core: Purger, withdrawn: Sequence[Version]) -> None:
 
 
 async def _clear(core: Purger, purged: Sequence[Version], force: bool, consenting: Collection[str]) -> Purged:
-    known, whole = core.catalog.state.versions, [await with_files(core.catalog, each) for each in purged]
+    known, whole = core.catalog.state.current, [await with_files(core.catalog, each) for each in purged]
     first, *more = manifests = [all_stored(each.manifest, each.delta) for each in whole]
     hashes = {hash(file.sha256) for manifest in manifests for file in manifest.files}
     others = [

@@ -37,6 +37,7 @@ LONG_LIST = 16 * 1024
 LONGEST_SUPPLEMENT = 128 * 1024
 SUPPLEMENTS_A_LIST = 8
 """A supplement may have this many bytes, and this fraction of its list's. Then the list is written anew."""
+MOST_EXTRA = 16_384
 _DRILL = "drill-"
 log = logging.getLogger(__name__)
 
@@ -254,7 +255,7 @@ class Lasting(Data):
             if now is not (before := getattr(earlier, field)) and now != before:
                 if isinstance(now, dict) and field != "sites":
                     now = {name: each for name, each in now.items() if before.get(name) != each}
-                changed[field] = now - before if isinstance(now, frozenset) else now
+                changed[field] = _difference(now, before) if isinstance(now, frozenset) else now
         return replace(Lasting(**changed), sites=self.sites) if "rulings" in changed else Lasting(**changed)
 
     def without_keys(self) -> "Lasting":
@@ -276,9 +277,32 @@ class Written(NamedTuple):
         return text if len(text) <= min(LONGEST_SUPPLEMENT, self.size / SUPPLEMENTS_A_LIST) else None
 
 
+class _Grown(frozenset[_Item]):
+    """It is `base` and `extra`, which share nothing. So two with one base differ only as their extras do."""
+
+    base: frozenset[_Item]
+    extra: frozenset[_Item]
+
+
+def _split(items: frozenset[_Item]) -> tuple[frozenset[_Item], frozenset[_Item]]:
+    return (items.base, items.extra) if isinstance(items, _Grown) else (items, frozenset())
+
+
 def _union(some: frozenset[_Item], others: frozenset[_Item]) -> frozenset[_Item]:
     """A long list is not copied unless it changes."""
-    return some if others <= some else some | others
+    if not (new := others - some):
+        return some
+    base, extra = _split(some)
+    if len(extra) + len(new) > min(len(base), MOST_EXTRA):
+        return some | new
+    grown = _Grown(some | new)
+    grown.base, grown.extra = base, extra | new
+    return grown
+
+
+def _difference(some: frozenset[_Item], others: frozenset[_Item]) -> frozenset[_Item]:
+    (base, extra), (other_base, other_extra) = _split(some), _split(others)
+    return extra - other_extra if base is other_base else some - others
 
 
 def _pairs_of(pairs: frozenset[tuple[str, str]], credentials: frozenset[str]) -> set[tuple[str, str]]:

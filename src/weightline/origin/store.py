@@ -398,12 +398,15 @@ class Origin:
         purged: bool = False,
         note_damage: bool = True,
         having: Collection[str] | None = None,
+        holding: Collection[str] | None = None,
     ) -> list[tuple[Manifest, int]]:
         """The manifests and GPUs of other versions than `known` that have, or have not, been purged.
 
-        It may leave out those that have none of the SHA-256s in `having`.
+        It may leave out those that have none of the SHA-256s in `having`. If only `holding` of the known
+        can still have a hold, the others then cost nothing.
         """
         users = None if having is None else await uses.users_of(self.bucket, having)
+        known = known if users is None or holding is None else holding
         saved = await self.saved_beyond(known, note_damage, among=users)
         return [(each.claim.manifest, each.claim.gpus) for each in saved if each.purged == purged]
 

@@ -73,12 +73,14 @@ def with_doubt_of_order(state: CatalogState, tag: Tag, savers: Container[str]) -
 def places_of_tags(state: CatalogState, model: str) -> list[tuple[float, str]]:
     """Each tag that this site has heard of, after its place in the order. One may be there twice."""
     tags = state.tags.get(model, ())
-    saved = [(_place(each), each.name) for each in map(state.versions.get, tags) if each]
-    return saved + [(each.at, each.name) for each in map(state.taken.get, tags) if each]
+    records = (*map(state.versions.get, tags), *map(state.taken.get, tags))
+    return [(each.place, each.name) for each in records if each]
 
 
 def latest_save(state: CatalogState, model: str) -> float:
-    return max((at for at, _ in places_of_tags(state, model)), default=0.0)
+    if model in state.tags and model not in state.latest_places:
+        state.latest_places[model] = max((at for at, _ in places_of_tags(state, model)), default=0.0)
+    return state.latest_places.get(model, 0.0)
 
 
 def time_of_save(state: CatalogState, version: str, now: float) -> float:
@@ -86,16 +88,11 @@ def time_of_save(state: CatalogState, version: str, now: float) -> float:
     return max(now, latest_save(state, version.rpartition(":")[0]) + 0.001)
 
 
-def _place(version: Version) -> float:
-    """The claim came first, whatever the clock of a later publish said."""
-    return max(version.republished_at, version.claimant.at) or version.published_at
-
-
 def _age(version: Version) -> tuple[float, float]:
     """A claim of 0.6.0 has no time, so one that a restore has saved again may be of any age."""
     if version.republished_at and version.taken_in_at:
-        return _place(version), version.claimant.at
-    at, is_dated = _place(version), version.republished_at or version.claimant.at
+        return version.place, version.claimant.at
+    at, is_dated = version.place, version.republished_at or version.claimant.at
     return max(at, version.taken_in_at), at if is_dated or not version.claimant.cluster else 0.0
 
 

@@ -20,7 +20,7 @@ from weightline.records.leases import Lease
 from weightline.records.loads import Wanted
 from weightline.records.machines import Enrolment, Errands, Inventory, Machine
 from weightline.records.mirrors import Mirror, ScrubPlace, Stored
-from weightline.records.names import delta_name, is_delta, target_of, version_of
+from weightline.records.names import delta_name, is_delta, model_of, target_of, version_of
 from weightline.records.parts import copy_names, part_manifests, part_names, part_record
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.retention import LastUse, Retention
@@ -104,6 +104,8 @@ class CatalogState:
         self.taken: dict[str, Taken] = {}
         self.tags: dict[str, list[str]] = {}
         """By NAME: each NAME:TAG that is in `versions` or `taken`."""
+        self.latest_places: dict[str, float] = {}
+        """By NAME, the highest place of those. It has an entry only once `latest_save` has been asked."""
         self.retention: dict[str, Retention] = {}
         self.last_uses: dict[str, LastUse] = {}
         self.consents: dict[str, Consent] = {}
@@ -485,9 +487,14 @@ class CatalogState:
         if self.teams or (new and new.deployment) or (old and old.deployment):
             self.quotas.start_changed(old, new)
 
-    def _index_tag(self, name: str, old: object, new: object, other_table: Container[str]) -> None:
+    def _index_tag(
+        self, name: str, old: Version | Taken | None, new: Version | Taken | None, other_table: Container[str]
+    ) -> None:
+        latest = self.latest_places.pop(model := model_of(name), None)
+        if latest is not None and new and (old is None or old.place < latest or new.place >= latest):
+            self.latest_places[model] = max(latest, new.place)
         if (old is None) != (new is None) and name not in other_table:
-            tags = self.tags.setdefault(name.rpartition(":")[0], [])
+            tags = self.tags.setdefault(model, [])
             (tags.append if old is None else tags.remove)(name)
 
     def _derive_parts(self, old: Version | None, new: Version | None) -> None:

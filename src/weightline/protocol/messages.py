@@ -91,7 +91,7 @@ class PackedKeys(Data, tag="packed_keys"):
 
     @classmethod
     def of(cls, names: dict[str, str]) -> "PackedKeys":
-        """From each credential's name. Raises ValueError unless `credential_of` has made them all."""
+        """From each credential's name. Raises ValueError unless all are hexadecimal, and of one length."""
         order = sorted(names, key=names.__getitem__)
         packed = cls(
             zlib.compress(" ".join(map(names.__getitem__, order)).encode(), 1), bytes.fromhex("".join(order))
@@ -102,7 +102,8 @@ class PackedKeys(Data, tag="packed_keys"):
 
     @property
     def listed(self) -> list[str]:
-        return self.credentials.hex(" ", 16).split()
+        count = len(zlib.decompress(self.names).split())
+        return self.credentials.hex(" ", len(self.credentials) // (count or 1)).split()
 
     @property
     def keys(self) -> Iterable[tuple[str, str]]:

@@ -58,6 +58,10 @@ class Taken(Data, tag="taken"):
     tentative: bool = False
     """It is only this site's vote. The version is saved once a majority has voted for the same contents."""
 
+    @property
+    def place(self) -> float:
+        return self.at
+
     @classmethod
     def of(cls, name: str, files: Archived, terms: Terms, site: str, at: float) -> "Taken":
         # Without the defaults, so that a later release's further terms change no hash.

@@ -208,6 +208,11 @@ class Version(Data, tag="version"):
         )
 
     @property
+    def place(self) -> float:
+        """Among its name's tags. The claim came first, whatever the clock of a later publish said."""
+        return max(self.republished_at, self.claimant.at) or self.published_at
+
+    @property
     def model(self) -> str:
         return self.name.rpartition(":")[0]
 

@@ -197,7 +197,7 @@ async def test_any_list_of_this_catalog_lets_a_purged_copy_go_without_the_origin
     await purge("shares:1", WEIGHTS)
     await purge("alone:1", b"its own")
     running = asyncio.create_task(others.run(tmp_path / "note"))
-    await until(lambda: others._latest.good_for)
+    await until(lambda: others._latest.cluster)
     fleet.origin.claims_beyond = AsyncMock(side_effect=WeightlineError(Code.ORIGIN_UNAVAILABLE, "it is away"))
     await purge("later:1", b"later")
     assert await answer("shares:1") == Needed(1, shared)
@@ -212,7 +212,8 @@ async def test_that_list_gains_what_shares_a_file_with_a_later_purge(origin, fle
     assert await others.beside("none:1") == [first]
     later = (await fleet.publish("later:1", w=b"later")).manifest
     await fleet.publish("unrelated:1", w=b"unrelated")
-    fleet.cache.write(replace(await fleet.publish("twin:1", w=b"later"), retired=True, purged=True))
+    fleet.cache.write(twin := replace(await fleet.publish("twin:1", w=b"later"), retired=True, purged=True))
+    others.catalog_changed([(None, twin)])
     del fleet.cache.state.versions["later:1"], fleet.cache.state.versions["unrelated:1"]
     await others._list()
     assert await others.beside("twin:1") == [first, later]

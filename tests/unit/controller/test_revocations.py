@@ -1,7 +1,9 @@
 """Revoked credentials are listed for as long as their certificates can be valid, and no longer."""
 
+import pytest
+
 from tests.support.policy.scheduling import Fleet
-from weightline.controller.sessions.revocations import Revocations
+from weightline.controller.sessions.revocations import Revocations, proved_by
 from weightline.net.pki.authority import RENEWED_DAYS
 from weightline.records.commands import EnrolMachine, ForgetMachines
 from weightline.records.joining import DAY_S
@@ -29,3 +31,19 @@ def test_the_record_of_a_name_that_is_used_again_and_again_stays_small():
         fleet.submit(ForgetMachines(("m",)))
     assert fleet.catalog.enrolments["m"].revoked == ("key-26", "key-27", "key-28", "key-29")
     assert fleet.submit(EnrolMachine("m", "key-26")).refusal
+
+
+@pytest.mark.parametrize(
+    ("lengths", "packed"), [((16, 16), True), ((32, 32), True), ((16, 32), False), ((), True)]
+)
+def test_credentials_of_any_one_length_are_packed(lengths, packed):
+    revocations, names = (
+        Revocations(lambda content: content),
+        {f"0{n}" * size: f"m{n}" for n, size in enumerate(lengths)},
+    )
+    for credential, name in names.items():
+        revocations.note(Enrolment(name, None, revoked=(credential,)))
+    revocations.update(0.0)
+    whole = revocations.whole(packed=True)
+    assert whole.packed == packed
+    assert proved_by([whole.proof], bytes) == {(name, key) for key, name in names.items()}

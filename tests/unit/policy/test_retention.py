@@ -1,16 +1,21 @@
 """What a rule of `retain` lets go, and what each site checks again as it commits."""
 
+from random import Random
+
 from msgspec.structs import replace
 
 from tests.support.policy.scheduling import Fleet, manifest
-from weightline.policy.retention import Tag, judge, tags_in, time_of_save
+from weightline.policy import retention as policy
+from weightline.policy.retention import Tag, judge, places_of_tags, tags_in, time_of_save
 from weightline.policy.scheduler import retention
+from weightline.policy.state import CatalogState
 from weightline.records import commands
 from weightline.records.attachments import Attachment, Target
+from weightline.records.catalog import Deletion
 from weightline.records.retention import USE_GRAIN_S, Retention
-from weightline.records.rulings import Ruling
+from weightline.records.rulings import Ruling, Taken
 from weightline.records.starts import StartSpec, State
-from weightline.records.versions import Claimant
+from weightline.records.versions import Claimant, Version
 
 RULE = Retention("m", 1.0, last=2, used_within_s=60)
 
@@ -149,3 +154,18 @@ def test_no_team_takes_all_the_room_for_rules(monkeypatch):
         n for n in ("t/a", "t/b", "c", "d", "t/a") if fleet.submit(commands.SetRetention(n, 1)).refusal
     ]
     assert refused == ["t/b", "d"]
+
+
+def test_the_latest_save_is_kept_up_as_tags_come_move_and_go(monkeypatch):
+    state, rng, scans = CatalogState(), Random(0), []
+    monkeypatch.setattr(policy, "places_of_tags", lambda *given: scans.append(1) or places_of_tags(*given))
+    for number in range(100):
+        state.apply(Version(f"m:{number}", manifest("m:0"), 1, number + 1.0))
+        state.apply(replace(state.versions[f"m:{number}"], retired=True))
+        assert policy.latest_save(state, "m") == number + 1
+    assert len(scans) == 1
+    for _ in range(1000):
+        name, at = f"m:{rng.randrange(97, 100)}", rng.uniform(90, 110)
+        saved, taken = Version(name, manifest(name), 1, at), Taken(name, (), at=at)
+        state.apply(rng.choice([saved, taken, Deletion(Version, name), Deletion(Taken, name)]))
+        assert policy.latest_save(state, "m") == max(places_of_tags(state, "m"))[0]

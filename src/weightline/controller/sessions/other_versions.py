@@ -25,8 +25,6 @@ class Listing(Data):
 
     cluster: str = ""
     generation: int = 0
-    good_for: frozenset[str] = frozenset()
-    """The versions that were purged before it began."""
     manifests: tuple[Manifest, ...] = ()
 
 
@@ -41,28 +39,30 @@ class OtherVersions:
         self._catalog = catalog
         self._origin = origin
         self._latest = self._recalled = Listing()
+        self._unlisted: set[str] = set()
+        """The versions that have been purged since the latest listing began."""
         self._listing: asyncio.Task[str] | None = None
         self._due = asyncio.Event()
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
-        is_outdated = not self._is_of_this_catalog(self._latest)
-        if is_outdated or any(type(new) is Version and new.purged for _, new in transitions):
+        for old, new in transitions:
+            if type(new) is Version and new.purged and not (type(old) is Version and old.purged):
+                self._unlisted.add(new.name)
+        if self._unlisted or not self._is_of_this_catalog(self._latest):
             self._due.set()
 
     async def run(self, note: Path) -> None:
         """Keeps the latest listing in `note`, which serves after a restart until the origin answers."""
         self._recalled = noted = await asyncio.to_thread(notes.recall, note, Listing)
         while await self._due.wait():
-            if self._is_site() or (
-                self._is_of_this_catalog(self._latest) and self._purged() <= self._latest.good_for
-            ):
+            if self._is_site() or (self._is_of_this_catalog(self._latest) and not self._unlisted):
                 self._due.clear()
             elif self._catalog.loaded and not self._catalog.recovering:
                 try:
                     await self._list()
                 except WeightlineError:
                     await asyncio.sleep(RETRY_S)
-            if self._latest.cluster and self._latest is not noted:
+            if self._latest.cluster and self._latest != noted:
                 await asyncio.to_thread(notes.remember, note, noted := self._latest)
             if self._due.is_set():
                 await asyncio.sleep(PAUSE_S)
@@ -74,7 +74,7 @@ class OtherVersions:
         known = next(filter(self._is_of_this_catalog, (self._latest, self._recalled)), None)
         if known is None:
             await self._list()
-        elif purged not in known.good_for:
+        elif purged in self._unlisted:
             with suppress(WeightlineError, TimeoutError):
                 await within(self._list(), NEWER_LIST_S)
         listing = self._latest if known is None or self._is_of_this_catalog(self._latest) else known
@@ -90,9 +90,6 @@ class OtherVersions:
             catalog.generation,
         )
 
-    def _purged(self) -> set[str]:
-        return {name for name, version in self._catalog.state.versions.items() if version.purged}
-
     async def _list(self) -> None:
         """All callers share one listing, which outlasts any of them."""
         if self._listing is None or self._listing.done():
@@ -101,16 +98,15 @@ class OtherVersions:
             raise WeightlineError(Code.ORIGIN_UNAVAILABLE, problem)
 
     async def _read(self) -> str:
-        catalog, purged = self._catalog, frozenset(self._purged())
+        catalog, purged = self._catalog, frozenset(self._unlisted)
         cluster, generation = catalog.cluster if catalog.loaded else "", catalog.generation
-        earlier, having = self._latest, None
+        earlier, having, state = self._latest, None, catalog.state
         try:
             if self._is_of_this_catalog(earlier):
-                new = [
-                    await with_files(catalog, catalog.state.versions[n]) for n in purged - earlier.good_for
-                ]
+                new = [await with_files(catalog, state.versions[name]) for name in purged]
                 having = {file.sha256 for version in new for file in version.manifest.files}
-            claims = await self._origin.claims_beyond(set(catalog.state.versions), False, False, having)
+            holding = purged.union(state.current)
+            claims = await self._origin.claims_beyond(state.versions, False, False, having, holding)
         except Exception as error:  # Nothing that the origin answers may stop the controller.
             return str(error) or repr(error)
         kept = (
@@ -119,5 +115,6 @@ class OtherVersions:
             if having is not None and having.isdisjoint(f.sha256 for f in m.files)
         )
         manifests = {each.version: each for each in (*kept, *(manifest for manifest, _ in claims))}
-        self._latest = Listing(cluster, generation, purged, tuple(manifests.values()))
+        self._latest = Listing(cluster, generation, tuple(manifests.values()))
+        self._unlisted -= purged
         return ""

@@ -212,6 +212,7 @@ class Planner:
                 self._bursts.forget(version)
                 self._fleet.thinned.pop(version, None)
                 self._index.dirty_versions.pop(version, None)
+                self._index.retired.pop(version, None)
                 del self._index.versions[version.name]
 
     def _forget_if_gone(self, host: MachineEntry, now: float) -> None:

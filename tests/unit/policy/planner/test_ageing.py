@@ -12,6 +12,7 @@ from weightline.policy.planner.index.masks import sample
 from weightline.records.catalog import Deletion
 from weightline.records.machines import Inventory, Machine
 from weightline.records.reports import CopyWork, Phase, Report
+from weightline.records.versions import Damage
 
 
 def lines_run(work: Callable[[], object]) -> int:
@@ -96,3 +97,30 @@ def test_offers_that_fail_are_not_tried_again_until_something_changes():
     for _ in range(100):
         bench.step(10)
     assert bench.planner.next_call_at() == float("inf")
+
+
+def test_releases_that_found_no_machine_are_forgotten_once_they_are_retired():
+    bench = Bench(2, disk=10 * GB)
+    bench.publish("kept:1", keep=2)
+    for name in bench.state.machines:
+        bench.hold(name, "kept:1")
+    for model in range(40):
+        bench.publish(f"m{model}:1")
+        bench.make_popular(f"m{model}:1", 30, replicas=8)
+        bench.step(2)
+        unmet = {version.name for version in bench.planner._steering._background._unmet}
+        assert unmet == {f"m{model}:1"}
+        bench.amend(f"m{model}:1", retired=True)
+
+
+def test_a_lost_version_takes_no_more_work_beside_thousands_of_others():
+    def work_beside(others: int) -> int:
+        bench = Bench(4)
+        for tag in range(others):
+            bench.publish(f"other:{tag}", warm=0)
+        bench.publish("lost:1", warm=0)
+        bench.step()
+        bench.amend("lost:1", origin_broken=True, damage=(Damage("lost:1", "lost:1"),))
+        return lines_run(bench.step)
+
+    assert work_beside(3000) < 1.5 * work_beside(30)

@@ -48,6 +48,8 @@ class BackgroundWarmer:
             if host.level and index.memory_bytes(host) and not (host.fetches or host.reads):
                 unread = [v for v in host.held if v not in host.warm and host.slots(v)]
                 versions |= dict.fromkeys(heapq.nlargest(2, unread, key=worth_of))
+        for version in [each for each in versions if each in self._unmet and not worth_of(each)]:
+            del self._unmet[version]
         offers = sorted((-worth_of(version), version.name) for version in versions)
         while offers and offers[0][0] and index.effort > 0:
             worth, version = -offers[0][0], index.versions[heapq.heappop(offers)[1]]

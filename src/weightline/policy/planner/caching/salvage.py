@@ -78,9 +78,9 @@ class Salvage:
         """A few machines that have it in a copy of a retired version, which is not itself rescued."""
         index, record = self._warmer.index, version.record
         lost = {each.sha256 for each in record.damage} if record else set()
-        holders = 0
-        for other in index.versions.values() if lost else ():
-            if other.holders and other.record and other.record.retired:
+        holders, hashes = 0, set(map(hash, lost))
+        for other in index.retired if lost else ():
+            if other.holders and other.record and other.record.packed.may_have(hashes):
                 files = other.record.manifest.files
                 holders |= other.holders if any(file.sha256 in lost for file in files) else 0
         return sum(

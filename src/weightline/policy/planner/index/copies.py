@@ -40,6 +40,7 @@ class CopyIndex:
         self.shared_files = SharedFiles()
         self.refusals = Refusals(fleet)
         self.versions: dict[str, VersionState] = {}
+        self.retired: dict[VersionState, None] = {}
         self.leading = False
         self.fetching: Mask = 0
         self.reading: Mask = 0
@@ -95,6 +96,10 @@ class CopyIndex:
             # What an operator asks for is met by copies of each part.
             record = replace(record, warm=0, keep=0)
         first, version.record, version.footprint = version.record is None, record, None
+        if record and record.retired:
+            self.retired[version] = None
+        else:
+            self.retired.pop(version, None)
         if record and first:
             version.bytes, version.gpus = record.packed.distinct_bytes, max(1, record.gpus)
         if record and record.delta:
