@@ -214,7 +214,8 @@ async def test_that_list_gains_what_shares_a_file_with_a_later_purge(origin, fle
     await fleet.publish("unrelated:1", w=b"unrelated")
     fleet.cache.write(twin := replace(await fleet.publish("twin:1", w=b"later"), retired=True, purged=True))
     others.catalog_changed([(None, twin)])
-    del fleet.cache.state.versions["later:1"], fleet.cache.state.versions["unrelated:1"]
+    for name in ("later:1", "unrelated:1"):
+        fleet.cache.state.apply(Deletion(Version, name))
     await others._list()
     assert await others.beside("twin:1") == [first, later]
 
