@@ -3,18 +3,22 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections import deque
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing
 from typing import Any
 
 from weightline.etcd import codec, staging
-from weightline.etcd.client import Etcd, slices
+from weightline.etcd.client import Etcd, slices, trim_heap
 from weightline.etcd.reads import read_records
 from weightline.etcd.watch import watch
 from weightline.policy.state import CatalogState, Transition
 from weightline.records.catalog import CATALOG_FORMAT, Change, Deletion, Fence
 from weightline.records.starts import EndedStart, Start
 
+Revisions = AsyncGenerator[tuple[int, list[Any]], None]
+
+_MOST_EARLY_BYTES = 128 * 1024 * 1024
 log = logging.getLogger(__name__)
 
 
@@ -48,11 +52,14 @@ class CatalogImage:
     async def _follow(self, etcd: Etcd) -> None:
         """Loads, then watches. Ends by raising UnavailableError."""
         try:
-            await self._load(etcd)
-            async for revision, events in watch_revisions(etcd, self.revision):
-                fence, changes = await self._decode(revision, events)
-                if revision > self.revision:
-                    self._apply(revision, fence, changes)
+            first = await staging.finish(etcd)
+            async with aclosing(
+                _behind(lambda: self._load(etcd, first), watch_revisions(etcd, first))
+            ) as later:
+                async for revision, events in later:
+                    fence, changes = await self._decode(revision, events)
+                    if revision > self.revision:
+                        self._apply(revision, fence, changes)
         finally:
             self.loaded = False
 
@@ -106,8 +113,8 @@ class CatalogImage:
             if revision <= self.revision and not waiter.done():
                 waiter.set_result(None)
 
-    async def _load(self, etcd: Etcd) -> None:
-        began, revision = time.monotonic(), await staging.finish(etcd)
+    async def _load(self, etcd: Etcd, revision: int = 0) -> None:
+        began, revision = time.monotonic(), revision or await staging.finish(etcd)
         header = codec.decode_header(await etcd.get(codec.HEADER_KEY, revision) or b"")
         fence = await etcd.get(codec.FENCE_KEY, revision)
         changes = await self._difference(etcd, revision)
@@ -146,7 +153,39 @@ class CatalogImage:
         return [*starts, *changes, *(d for d in gone if d.kind is not Start), *ended.values()]
 
 
-async def watch_revisions(etcd: Etcd, after: int) -> AsyncGenerator[tuple[int, list[Any]], None]:
+async def _behind(load: Callable[[], Awaitable[None]], revisions: Revisions) -> Revisions:
+    """Gives the revisions once the load has ended, but takes them in meanwhile.
+
+    etcd is so slow to send a backlog of small records that a watch which began late could seem stuck.
+    """
+    early, room = deque[tuple[int, list[Any]]](), _MOST_EARLY_BYTES
+
+    async def take_in() -> None:
+        nonlocal room
+        while room > 0:
+            early.append(await anext(revisions))
+            room -= sum(event.ByteSize() for event in early[-1][1])
+
+    taking_in = asyncio.create_task(take_in())
+    try:
+        await load()
+        await trim_heap()
+        while early or not taking_in.done():
+            if early:
+                yield early.popleft()
+                await asyncio.sleep(0)
+            else:
+                room = 0
+                await taking_in
+        await taking_in
+        async for each in revisions:
+            yield each
+    finally:
+        if not (taking_in.cancel() or taking_in.cancelled()):
+            taking_in.exception()
+
+
+async def watch_revisions(etcd: Etcd, after: int) -> Revisions:
     """The revisions after `after`, with their events. A staged commit comes whole, as its last revision."""
     held: list[Any] | None = None
     async with aclosing(watch(etcd, after)) as revisions:

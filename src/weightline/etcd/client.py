@@ -222,8 +222,7 @@ class Etcd:
                     for key, value in pairs:
                         codec.check(key, value)
                 yield pairs
-        # The heap would otherwise keep the memory that the pages passed through.
-        await asyncio.to_thread(_trim_heap, 0)
+        await trim_heap()
 
     @contextmanager
     def noting_damage(self) -> Iterator[Self]:
@@ -240,6 +239,11 @@ class Etcd:
             success=[rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=new))],
         )
         return bool((await self.call(self.kv.Txn, request, 2.0)).succeeded)
+
+
+async def trim_heap() -> None:
+    """It would otherwise keep the memory that a long read has passed through."""
+    await asyncio.to_thread(_trim_heap, 0)
 
 
 def most_keys(key: bytes) -> int:

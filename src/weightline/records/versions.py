@@ -1,6 +1,7 @@
 """A saved model version."""
 
 import re
+import threading
 from array import array
 from collections.abc import Iterable, Set
 from functools import lru_cache
@@ -68,6 +69,16 @@ class Archived(Data):
         return cls(manifest.bytes, sha256(files).hexdigest())
 
 
+class _Zstd(threading.local):
+    """Making a compressor takes a third as long as using it, and two threads cannot share one."""
+
+    def __init__(self) -> None:
+        self.compress = zstandard.ZstdCompressor(1).compress
+
+
+_zstd = _Zstd()
+
+
 class PackedManifest:
     """A manifest in a quarter of the memory, with what is asked of every version worked out beforehand."""
 
@@ -75,7 +86,7 @@ class PackedManifest:
 
     def __init__(self, manifest: Manifest) -> None:
         # The copy gives back the room that the compressor had set aside.
-        self._compressed = bytes(memoryview(zstandard.compress(msgpack.encode(manifest), 1)))
+        self._compressed = bytes(memoryview(_zstd.compress(msgpack.encode(manifest))))
         summary = Archived.of(manifest)
         self.bytes, self.identity, self.file_count = summary.bytes, summary.identity, len(manifest.files)
         sizes = {file.digest: file.bytes for file in manifest.files}

@@ -10,6 +10,7 @@ from aetcd import rpc
 from msgspec.structs import replace
 
 from tests.support.catalog.replicas import Replicas, database, note, retried, rot, running_replicas, until
+from weightline.catalog import image
 from weightline.catalog.image import watch_revisions
 from weightline.etcd import codec
 from weightline.etcd.client import UnavailableError
@@ -155,3 +156,35 @@ async def test_a_barrier_goes_through_the_log_where_reads_can_be_stale(
     after = await retried(catalog.connection().status)
     assert after.raftIndex >= before.raftIndex + 20
     assert catalog.revision == revision
+
+
+async def test_what_is_committed_during_a_load_is_watched_meanwhile_and_applied_after_it(
+    replicas: Replicas, monkeypatch
+) -> None:
+    """etcd is so slow to send a backlog of small records that the watch was given up, and all began again."""
+    catalog, reading, may_end = replicas.catalogs["c1"], asyncio.Event(), asyncio.Event()
+    await replicas.notes("c1")
+    difference, watched, applied = catalog._difference, [], []
+
+    async def slow_difference(*given):
+        reading.set()
+        await may_end.wait()
+        return await difference(*given)
+
+    async def noted_watch(etcd, after):
+        async for revision, events in watch_revisions(etcd, after):
+            watched.extend([revision] * (etcd is catalog._etcd))
+            yield revision, events
+
+    monkeypatch.setattr(image, "watch_revisions", noted_watch)
+    catalog._difference = slow_difference
+    catalog.replica.process.kill()
+    await reading.wait()
+    catalog.on_change = lambda changes: applied.extend(new.name for _, new in changes)
+    last = [await replicas.write(note(name), through="c0") for name in "abc"][-1]
+    await until(lambda: last in watched)
+    assert not applied and not catalog.loaded
+    may_end.set()
+    await replicas.write(note("d"), through="c0")
+    await replicas.notes("c1")
+    assert applied == [note(name).name for name in "abcd"]
