@@ -647,6 +647,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [late_namesake_gets_the_deleted_ones_adapter](bugs/late_namesake_gets_the_deleted_ones_adapter.md) | A deployment whose machine reported late loaded its deleted namesake's adapter |
 | [late_origin_brings_no_cordons](bugs/late_origin_brings_no_cordons.md) | A restore while the origin was away lost the cordons, and cut a deleted deployment's drain short |
 | [late_spare_replaces_a_sites_entrance](bugs/late_spare_replaces_a_sites_entrance.md) | A late spare replaced its site's entrance |
+| [late_watch_reloads_again_and_again](bugs/late_watch_reloads_again_and_again.md) | After a restore, a controller loaded the catalog again and again |
 | [later_machines_empty_the_endpoints](bugs/later_machines_empty_the_endpoints.md) | In a new cluster, `endpoints` said 404 for a deployment on machines that enrolled after the backup |
 | [launch_on_copy_known_to_be_damaged](bugs/launch_on_copy_known_to_be_damaged.md) | A server was launched on a copy that was known to be damaged |
 | [lead_goes_to_a_paused_etcd](bugs/lead_goes_to_a_paused_etcd.md) | etcd's lead was offered to a paused member again and again |
@@ -678,6 +679,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [lower_priority_passes_a_waiting_group](bugs/lower_priority_passes_a_waiting_group.md) | A lower priority took the machines that a waiting group needed |
 | [machine_enrolled_since_backup_cannot_be_revoked](bugs/machine_enrolled_since_backup_cannot_be_revoked.md) | After a restore, a machine that had enrolled since the backup could not be revoked |
 | [machine_that_was_off_never_finds_moved_controllers](bugs/machine_that_was_off_never_finds_moved_controllers.md) | A machine that was off while every controller moved never found them |
+| [machines_in_line_are_called_silent](bugs/machines_in_line_are_called_silent.md) | Machines that waited to be registered were called silent |
 | [machines_silent_after_restore](bugs/machines_silent_after_restore.md) | After a restore one controller called well machines silent |
 | [manual_overwrites_the_origins_settings](bugs/manual_overwrites_the_origins_settings.md) | The manual's move to a new cluster overwrote the origin's settings |
 | [many_attachments_cut_a_machine_off](bugs/many_attachments_cut_a_machine_off.md) | Attachments within all limits ended a controller's proxy again and again |
@@ -806,6 +808,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [placed_start_has_no_reason](bugs/placed_start_has_no_reason.md) | A placed start showed no reason for over 10 s |
 | [plain_start_inherits_a_rolled_back_cache](bugs/plain_start_inherits_a_rolled_back_cache.md) | A plain start inherited the cache of a release that a deployment had rolled back |
 | [plain_warm_still_drops_a_larger_keep](bugs/plain_warm_still_drops_a_larger_keep.md) | A plain `warm` during a recovery still dropped a larger `keep` |
+| [planner_keeps_retired_versions](bugs/planner_keeps_retired_versions.md) | The planner kept retired versions that had found no machine |
 | [pod_shows_one_team_anothers_version](bugs/pod_shows_one_team_anothers_version.md) | A Pod's start showed one team another's version |
 | [pods_gpus_are_miscounted](bugs/pods_gpus_are_miscounted.md) | A Pod's renamed GPUs counted against no quota, and a shared claim many times |
 | [power_cut_is_blamed_on_an_earlier_run](bugs/power_cut_is_blamed_on_an_earlier_run.md) | A power cut was reported as an earlier run's crash |

@@ -46,6 +46,19 @@ After a restore every agent registers again, through the leader. 784 were still 
 would slow every small cluster, and waiting for as long as any machine arrives would hang `status` while a hall boots. So each arrival buys those
 that are unheard since the outage 20 ms, up to 3 s ahead. A machine that fails after it was heard is judged as before. None was called silent after that.
 
+## The line
+
+That rule only guessed at a queue from the rate of arrivals. It did not cover a first join, and it put off the notice of a dead machine for as long as the stream lasted.
+
+| Option | Verdict |
+|---|---|
+| Apply it to a first join too | Not built. It would delay every death during a join |
+| Judge nobody while any controller has a line | Not built, for the same reason |
+| Count a machine in line as heard | No. The scheduler would take it for connected |
+| **Name the machines whose heartbeats come from the line** | Chosen. Each keeps only itself from silence, and only if it is the process on record, since a successor waits for that silence |
+
+In a first join of 10,000 on a host with a load above 50, 845 were called silent before and none after, in one run each.
+
 ## A restore
 
 - Planning read all 70,000 claims at the origin, which took 46 s, to check that the backup gives no name other bytes. With a catalog that is open,
@@ -77,8 +90,20 @@ Still there: each scrape sums all custody records, the scrub lists all names eve
 decoding and packing versions. Storing the packed form and its summary in the catalog would remove most of it, but needs a second way to read a record.
 Asking for the next page early and the founder's shorter read were not timed apart.
 
-Among 10,000 machines that joined at once, 1,420 were called silent. The cause is not known, and the host was losing time. The rule for arrivals does not cover
-a first join, since the controllers have not been deaf. The cases with attachments, bursts and a killed leader have run to their end only with 200 machines.
+A profile of a restart that took 15 s found no stage that is worth its risk:
+
+| Stage | Seconds | What could be done |
+|---|---|---|
+| The process's imports, the ballot and etcd's start | 4.5 | |
+| Decoding and packing versions | 3.5, of which zstd takes 1.4 | A shared compressor cut 28 µs to 21. Packing later would take 175 MB more for a while |
+| The indexes of the image and the scheduler | 2.1 | They are spread over dozens of listeners |
+| 2,200 pages from etcd | 1 or more | A page of 32 versions can already have 190 MB |
+| The slower controller's load, greetings and the first step | 2.5 | etcd's leader checks its history beside its load, which costs it 1.5 s |
+
+The collector takes 0.08 s of a load, so turning it off gains nothing. Of the memory, packed manifests take 150 MB, the other decoded records 80 and the indexes 140. Interning more
+names would give back about 13. Trimming the heap after a load gave 625 and 647 MB against 633 and 704, in one run each.
+
+The cases with attachments, bursts and a killed leader have run to their end only with 200 machines.
 
 Two benchmarks were spoilt by the leader's own upkeep. With no files at the origin, the scrub had every version examined. With files but no index of them, the leader
 spent two thirds of a core for minutes, most likely on writing that index, as it would once after an upgrade.

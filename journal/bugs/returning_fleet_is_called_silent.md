@@ -8,8 +8,8 @@
 
 **Fix.** Orders that can wait take turns, and each machine that shows up after an outage gives the others more time. See [full-site](../full-site.md).
 
-It holds for 2,000 machines. A first join of 10,000 still showed it once.
+A first join of 10,000 [had a further cause](machines_in_line_are_called_silent.md).
 
 **Test.** `tests/unit/controller/test_custody_orders.py` and `tests/unit/policy/test_telemetry.py`.
 
-**Cost.** After an outage of a large site, a machine that has really gone is called silent up to 3 s after the last of the crowd has come back.
+**Cost.** After an outage of a large site, a machine that has really gone is called silent up to 3 s after the last of the crowd has come back, and at most 12 s after the outage.
