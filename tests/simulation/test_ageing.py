@@ -16,6 +16,7 @@ FOR_EVER = [
     ),
     *("* CatalogState.versions", "* CatalogState.last_uses", "* CatalogState.tags*", "* Renderer._sizes"),
     *("* Rulings._unrecorded", "* Recovery.*.retired", "* Recovery.*.purged", "* Recovery.*.lapsed"),
+    "* OtherVersions._unlisted",  # Each listing empties it, but a site among others makes none.
 ]
 CAPPED = {
     # Each with what ends its growth, which takes more rounds or more hours than this run has.
