@@ -35,7 +35,7 @@ class AgentNews(Data, tag="agents"):
     generation: int = 0
     """That of the catalog under which the agents said this, if the sender knows and says."""
     in_line: tuple[str, ...] = ()
-    """Those that have just sent a heartbeat while they wait to be welcomed."""
+    """Those that have just sent a heartbeat after waiting for over a second to be welcomed."""
 
 
 class Guide(Data, tag="guide"):

@@ -96,7 +96,7 @@ def test_all_controllers_hear_of_an_agent_that_waits_to_be_registered(on_record,
     for message in (Heartbeat(), Hello("this", 0, 0, SPEC), Heartbeat()):
         sessions._receive(session, message)
     assert not relay.pass_in_line.called
-    clock.awake_s += 0.5
+    clock.awake_s += 1.5
     sessions._receive(session, Heartbeat())
     assert relay.pass_in_line.call_count == counts
 

@@ -402,7 +402,7 @@ class AgentSessions:
         """Another process under its name says nothing of a machine, and is waiting for its silence."""
         machine = self._catalog.state.machines.get(session.name)
         is_rival = machine is not None and machine.process_id != session.process_id
-        return self._catalog.loaded and session.called_s < self._clock.awake_s and not is_rival
+        return self._catalog.loaded and self._clock.awake_s - session.called_s > LATE_AFTER_S and not is_rival
 
     def _echo_for(self, session: _Session, active: bool) -> bytes:
         behind_s = self._health.still_s + (LONGEST_PAUSE_S if session.orders_timer else 0)
