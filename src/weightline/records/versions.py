@@ -1,7 +1,6 @@
 """A saved model version."""
 
 import re
-import threading
 from array import array
 from collections.abc import Iterable, Set
 from functools import lru_cache
@@ -23,6 +22,8 @@ MAX_DAMAGE = 20
 """How many damaged files a version names. The origin itself knows of all."""
 UNPACKED_AT_ONCE = 512
 SAMPLED_FILES = 8
+_idle_compressors: list[zstandard.ZstdCompressor] = []
+"""Making one takes a third as long as using it, and two threads cannot share one."""
 
 
 def without_secrets(source: str) -> str:
@@ -69,24 +70,19 @@ class Archived(Data):
         return cls(manifest.bytes, sha256(files).hexdigest())
 
 
-class _Zstd(threading.local):
-    """Making a compressor takes a third as long as using it, and two threads cannot share one."""
-
-    def __init__(self) -> None:
-        self.compress = zstandard.ZstdCompressor(1).compress
-
-
-_zstd = _Zstd()
-
-
 class PackedManifest:
     """A manifest in a quarter of the memory, with what is asked of every version worked out beforehand."""
 
     __slots__ = ("_compressed", "_hashes", "bytes", "distinct_bytes", "file_count", "identity", "sample")
 
     def __init__(self, manifest: Manifest) -> None:
+        try:
+            compressor = _idle_compressors.pop()
+        except IndexError:
+            compressor = zstandard.ZstdCompressor(1)
         # The copy gives back the room that the compressor had set aside.
-        self._compressed = bytes(memoryview(_zstd.compress(msgpack.encode(manifest))))
+        self._compressed = bytes(memoryview(compressor.compress(msgpack.encode(manifest))))
+        _idle_compressors.append(compressor)
         summary = Archived.of(manifest)
         self.bytes, self.identity, self.file_count = summary.bytes, summary.identity, len(manifest.files)
         sizes = {file.digest: file.bytes for file in manifest.files}
