@@ -181,7 +181,7 @@ def main() -> None:
         cleanup.callback(cluster.down)
         client = cleanup.enter_context(cluster.client())
         expected = checksum(write_model(folder / "source", options))
-        checkout.run(PUBLISH, cluster.layout.cluster_file, VERSION, folder / "source", {"warm": 0})
+        checkout.run(PUBLISH, cluster.layout.cluster_file, VERSION, folder / "source", {"warm": 0}, {})
         shutil.rmtree(folder / "source")
         client.manage("cordon", [HOLDER if options.from_origin else MACHINE])
         if not options.from_origin:
