@@ -51,3 +51,11 @@ def test_a_scheduler_takes_in_held_versions_in_less_memory_than_their_manifests_
         tracemalloc.stop()
     assert versions._unpacked.cache_info() == unpacked
     assert [each.manifest for each in scheduler.state.versions.values()] == manifests
+
+
+def test_a_versions_source_on_the_hub_is_known_without_its_manifest():
+    saved = Version("m:1", manifest(1), 1, 0.0, published_from="hf://org/model@abc")
+    unpacked = versions._unpacked.cache_info()
+    assert saved.hub_source == "org/model@abc"
+    assert replace(saved, published_from="s3://bucket/model").hub_source == ""
+    assert versions._unpacked.cache_info() == unpacked
