@@ -7,12 +7,12 @@ The relay has --cores of its own. It checks every chunk and writes it over its f
 
     encrypted, plain   the agent's transfer service, with and without encryption
     bf16               the same, encrypted, with synthetic BF16 weights, which travel packed
-    bare               eight threads of recv_into, BLAKE3, pwrite and sendfile: no protocol, no encryption
-    ssl-processes      the bare loop on the `ssl` module, in eight processes
+    bare               a thread a stripe of recv_into, BLAKE3, pwrite and sendfile: no protocol or cipher
+    ssl-processes      the bare loop on the `ssl` module, in processes
     libtorrent         unencrypted; its sink has to store what it gets. libtorrent-pread maps no files
-    mooncake, nixl     eight engines read into mappings of the files, with BLAKE3 added. Compare --leaf
+    mooncake, nixl     an engine a stripe reads into mappings of the files, with BLAKE3. Compare --leaf
     reread             no relaying: the agent hashes the files as it does before a pin
-    read               eight processes only read them, which is memory's rate
+    read               a process a stripe only reads them, which is memory's rate
 """
 
 import argparse
@@ -64,7 +64,6 @@ from weightline.transfer.wire import ChunkRequest, Hello, frame_of
 
 MIB = 1 << 20
 FILES = 4
-LANES = 8
 TICK_S = 0.01
 LIMIT_S = 180
 SPARE_BYTES = 1 << 30
@@ -313,7 +312,8 @@ class BareRun(Run):
         self.encrypt = encrypt
         self.listeners = {
             machine: [
-                socket.create_server((split_address(self.addresses[machine])[0], 0)) for _ in range(LANES)
+                socket.create_server((split_address(self.addresses[machine])[0], 0))
+                for _ in range(model.stripes)
             ]
             for machine in ("source", "relay")
         }
@@ -353,12 +353,12 @@ class BareRun(Run):
 
     def _in_lanes(self, work: Callable[[int], None], report: bool = False) -> None:
         self.begin()
-        (in_processes if self.encrypt else in_threads)(work, LANES)
+        (in_processes if self.encrypt else in_threads)(work, self.model.stripes)
         self.end(report)
 
     def _share(self, lane: int) -> tuple[str, range]:
         part, index = divmod(lane, FILES)
-        each = self.model.chunks * FILES // LANES
+        each = self.model.chunks * FILES // self.model.stripes
         return f"shard-{index}", range(part * each, (part + 1) * each)
 
     def _accept(self, machine: str, lane: int) -> socket.socket:
@@ -430,7 +430,7 @@ class EngineRun(BareRun):
 
     def _open(self, machine: str) -> list[tuple[Mooncake | Nixl, mmap.mmap]]:
         lanes, step = [], self.model.chunk_bytes
-        for name, chunks in map(self._share, range(LANES)):
+        for name, chunks in map(self._share, range(self.model.stripes)):
             with open(self.model.path(machine, name), "r+b") as file:
                 flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
                 memory = mmap.mmap(file.fileno(), len(chunks) * step, flags, offset=chunks[0] * step)
@@ -500,7 +500,7 @@ class ReadRun(Run):
             ticking.cancel()
 
         self.begin()
-        uvloop.run(reread()) if self.hashing else in_processes(self._read, LANES)
+        uvloop.run(reread()) if self.hashing else in_processes(self._read, self.model.stripes)
         self.end(report=True)
 
     def check(self) -> None:
@@ -509,7 +509,7 @@ class ReadRun(Run):
     def _read(self, lane: int) -> None:
         part, index = divmod(lane, FILES)
         (path, file), buffer = self.files[index], mmap.mmap(-1, MIB, mmap.MAP_PRIVATE)
-        each, descriptor = file.bytes * FILES // LANES, os.open(path, os.O_RDONLY)
+        each, descriptor = file.bytes * FILES // self.model.stripes, os.open(path, os.O_RDONLY)
         for offset in range(part * each, (part + 1) * each, MIB):
             os.preadv(descriptor, [buffer], offset)
 
@@ -534,7 +534,7 @@ def main() -> None:
     parser.add_argument("ways", nargs="+", metavar="WAY[:MIB]", help="MIB overrides the chunk size")
     parser.add_argument("--gib", type=int, default=8, help="needs twice as much memory; libtorrent, thrice")
     parser.add_argument("--cores", type=int, default=8)
-    parser.add_argument("--stripes", type=int, default=8)
+    parser.add_argument("--stripes", type=int, default=8, choices=[4, 8, 16, 32])
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--fresh", action="store_true", help="the relay's files are new, as in a cold start")
     parser.add_argument(
