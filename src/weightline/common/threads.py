@@ -3,8 +3,10 @@
 import asyncio
 import logging
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from operator import length_hint
 from queue import Empty, SimpleQueue
@@ -16,10 +18,16 @@ log = logging.getLogger(__name__)
 RETRY_S = 0.2
 LINGER_S = 0.25
 """How long a thread waits for more work of its kind. Starting one stops the event loop until it runs."""
+BRIEF_FILES, BRIEF_BYTES = 8, 4 * 1024 * 1024
+BATCH_JOBS = 32
+PATIENCE_S, PATIENCE_S_A_JOB = 0.05, 0.01
+"""How long a batch may take before the jobs that it has not begun get threads of their own."""
 
 T = TypeVar("T")
-_Inbox = SimpleQueue[tuple[Future[Any], Callable[[], object]]]
+_Job = tuple[Future[Any], Callable[[], object]]
+_Inbox = SimpleQueue[_Job]
 _idle: WeakKeyDictionary[asyncio.AbstractEventLoop, dict[str, list[_Inbox]]] = WeakKeyDictionary()
+_last_batch: WeakKeyDictionary[asyncio.AbstractEventLoop, "_Batch"] = WeakKeyDictionary()
 
 
 def try_to_start(name: str, work: Callable[[], object]) -> bool:
@@ -54,6 +62,51 @@ async def in_thread(name: str, work: Callable[..., T], *arguments: object) -> T:
     else:
         inbox.put((outcome, partial(work, *arguments)))
     return await asyncio.wrap_future(outcome)
+
+
+async def on_files(sizes: Collection[int], name: str, work: Callable[..., T], *arguments: object) -> T:
+    """`in_thread` for work on files of these sizes. If they are few and small, it joins a batch.
+
+    Such work is mostly short system calls, and threads side by side would hand the interpreter lock to
+    another core at each. A batch that is slow or hangs holds its jobs up only for a moment.
+    """
+    if len(sizes) <= BRIEF_FILES and sum(sizes) <= BRIEF_BYTES:
+        loop, outcome = asyncio.get_running_loop(), Future[T]()
+        if (batch := _last_batch.get(loop)) is None or batch.has_begun or len(batch.jobs) >= BATCH_JOBS:
+            batch = _last_batch[loop] = _Batch(batch.task if batch else None)
+        batch.jobs.append((outcome, partial(work, *arguments)))
+        try:
+            await asyncio.shield(batch.task)
+        finally:
+            is_taken_back = outcome.cancel()
+        if not is_taken_back:
+            return outcome.result() if outcome.done() else await asyncio.wrap_future(outcome)
+    return await in_thread(name, work, *arguments)
+
+
+class _Batch:
+    """Jobs that one thread does in a row, once the batch before has ended or overrun its time."""
+
+    def __init__(self, earlier: asyncio.Task[None] | None) -> None:
+        self.jobs: deque[_Job] = deque()
+        self.has_begun = False
+        self.task = asyncio.create_task(self._run(earlier))
+
+    async def _run(self, earlier: asyncio.Task[None] | None) -> None:
+        try:
+            if earlier:
+                await asyncio.shield(earlier)
+            self.has_begun = True
+            with suppress(TimeoutError):
+                async with asyncio.timeout(PATIENCE_S + PATIENCE_S_A_JOB * len(self.jobs)):
+                    await in_thread("batch", self._work)
+        finally:
+            if _last_batch.get(loop := asyncio.get_running_loop()) is self:
+                del _last_batch[loop]
+
+    def _work(self) -> None:
+        while self.jobs:
+            _settle(*self.jobs.popleft())
 
 
 async def poll(name: str, every_s: float, look: Callable[[], object]) -> None:

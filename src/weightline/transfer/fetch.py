@@ -217,9 +217,11 @@ class Fetch:
         self._end(None)
 
     async def _prepare(self) -> None:
+        sizes = [file.entry.bytes for file in self._copy.files.values()]
         while True:
             try:
-                return await self._context.pool.run(partial(self._copy.prepare, self._stop), self._stop)
+                preparing = partial(self._copy.prepare, self._stop)
+                return await self._context.pool.run(preparing, self._stop, sizes)
             except OSError as error:
                 if not is_shortage(error):
                     raise

@@ -11,7 +11,7 @@ import pytest
 from tests.support.threads import no_new_threads, thread_count
 from tests.support.transfer.rig import until
 from weightline.common import threads
-from weightline.common.threads import WorkerPool, in_thread
+from weightline.common.threads import WorkerPool, in_thread, on_files
 
 
 async def test_work_waits_for_a_thread_and_leaves_none_behind(caplog: pytest.LogCaptureFixture) -> None:
@@ -51,6 +51,53 @@ async def test_no_work_is_lost_to_a_thread_that_is_just_ending(monkeypatch: pyte
     async with asyncio.timeout(60):
         assert await asyncio.gather(ask(), ask(), ask()) == [list(range(300))] * 3
     await until(lambda: thread_count("brief") == 0)
+
+
+async def test_work_on_small_files_runs_in_a_row_and_each_gets_its_own_outcome(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(threads, "PATIENCE_S", 60.0)
+    count, done = 3 * threads.BATCH_JOBS, []
+
+    def work(number: int) -> int:
+        done.append((number, threading.current_thread().name))
+        return 1 // (number % 2) * number
+
+    jobs = (on_files([1000], "own", work, number) for number in range(count))
+    outcomes = await asyncio.gather(*jobs, return_exceptions=True)
+    assert done == [(number, "batch") for number in range(count)]
+    assert outcomes[1::2] == list(range(1, count, 2))
+    assert all(isinstance(each, ZeroDivisionError) for each in outcomes[::2])
+
+
+@pytest.mark.parametrize("sizes", [[threads.BRIEF_BYTES + 1], [1] * (threads.BRIEF_FILES + 1)])
+async def test_work_on_large_or_many_files_joins_no_batch(sizes: list[int]) -> None:
+    assert (await on_files(sizes, "own", threading.current_thread)).name == "own"
+
+
+async def test_a_job_that_hangs_keeps_no_other_of_its_batch_or_the_next_from_running_once() -> None:
+    count, done, released = 2 * threads.BATCH_JOBS, [], threading.Event()
+    hanging = asyncio.create_task(on_files([1], "own", released.wait, 60))
+    async with asyncio.timeout(30):
+        await asyncio.gather(*(on_files([1], "own", done.append, number) for number in range(count)))
+    assert not hanging.done()
+    released.set()
+    assert await hanging
+    await until(lambda: thread_count("batch") == 0)
+    assert sorted(done) == list(range(count))
+
+
+async def test_a_job_that_is_cancelled_before_its_turn_never_runs(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(threads, "PATIENCE_S", 60.0)
+    done, released = [], threading.Event()
+    first = asyncio.create_task(on_files([1], "own", released.wait, 60))
+    needless, last = (asyncio.create_task(on_files([1], "own", done.append, name)) for name in "ab")
+    await asyncio.sleep(0)
+    needless.cancel()
+    await asyncio.wait([needless])
+    released.set()
+    await asyncio.gather(first, last)
+    assert done == ["b"]
 
 
 def test_a_job_needs_no_helper_and_takes_one_on_later() -> None:

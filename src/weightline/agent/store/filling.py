@@ -22,7 +22,7 @@ from weightline.agent.store.importing import import_files
 from weightline.agent.store.leased_files import LeasedFile
 from weightline.agent.store.leases import Lease, lease_largest, release
 from weightline.agent.store.residency import FetchedFile, Residency
-from weightline.common.threads import in_thread, try_to_start
+from weightline.common.threads import on_files, try_to_start
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import BeginFetch, ReadBack, SteerFetch
 from weightline.policy.agent.events import Fetched, Stamps
@@ -85,7 +85,8 @@ class Filling:
         self._fetch: Fetches | None = None
         self._thread: asyncio.Future[Any] | None = None
         self._copying = self._cancelled = self._is_finishing = False
-        self._wanted_bytes = sum(file.bytes for file in order.files)
+        self._sizes = [file.bytes for file in order.files]
+        self._wanted_bytes = sum(self._sizes)
         room_bytes = self._wanted_bytes - order.short_bytes
         self.head_start = HeadStart(disk.root, room_bytes) if order.short_bytes else None
 
@@ -175,7 +176,7 @@ class Filling:
             {},
         )
         if leases:
-            await in_thread("disk", _let_go, leases)
+            await on_files(self._sizes, "disk", _let_go, leases)
 
     def _downloads(self) -> dict[str, int]:
         """The sizes, by path, of the files that only a transfer will write."""
@@ -197,7 +198,7 @@ class Filling:
     async def _in_thread(self, work: Callable[[], T]) -> T:
         patiently = self._disk.delays.patiently
         thread: asyncio.Task[T] = asyncio.create_task(
-            in_thread("disk", patiently, work, lambda: self._cancelled)
+            on_files(self._sizes, "disk", patiently, work, lambda: self._cancelled)
         )
         self._thread = thread
         return await asyncio.shield(thread)

@@ -67,10 +67,10 @@ class Flush:
         self._disk = disk
         self._order = order
         # Small files come last, each as one step, so that the count moves until the end.
-        self._sizes = {
+        self.sizes = {
             f"{order.folder}/{f.path}": f.bytes for f in sorted(order.files, key=lambda f: -f.bytes)
         }
-        self._large_files = sum(size > STEP_BYTES for size in self._sizes.values())
+        self._large_files = sum(size > STEP_BYTES for size in self.sizes.values())
         self._began_at = time.monotonic()
         self._written_bytes = 0
         self._reading = Pass(RateLimiter(None), from_disk=True)
@@ -88,11 +88,11 @@ class Flush:
         self._reading.cancel()
 
     def run(self) -> None:
-        paths = [*dict.fromkeys(self._order.records, 0).items(), *self._sizes.items()]
-        small = [(path, size) for path, size in self._sizes.items() if size <= STEP_BYTES]
+        paths = [*dict.fromkeys(self._order.records, 0).items(), *self.sizes.items()]
+        small = [(path, size) for path, size in self.sizes.items() if size <= STEP_BYTES]
         if len(small) < MANY_FILES:
             # The first sync of a few small files commits the journal for them all.
-            is_tiny = len(self._sizes) <= FEW_FILES and sum(self._sizes.values()) <= STEP_BYTES
+            is_tiny = len(self.sizes) <= FEW_FILES and sum(self.sizes.values()) <= STEP_BYTES
             self._share(self._sync, paths[::-1] if is_tiny else paths, 1 if is_tiny else THREADS)
         else:
             self._share(self._sync, paths[: -len(small)], THREADS)

@@ -26,7 +26,7 @@ from weightline.common.cgroups import usable_cores
 from weightline.common.chunks import digest_of
 from weightline.common.light_python import light_python
 from weightline.common.rate_limiter import RateLimiter
-from weightline.common.threads import WorkerPool, in_thread
+from weightline.common.threads import WorkerPool, on_files
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import Inspect
 from weightline.policy.agent.disk_usage import MIN_MAPPED_BYTES
@@ -258,7 +258,8 @@ async def inspect(disk: Disk, order: Inspect, reading: Pass, mapped: Mapping[str
     """`mapped` is by path, as in the order. Raises OSError."""
     try:
         work = partial(_inspect, disk, order, reading, mapped)
-        return await in_thread("inspect", disk.delays.patiently, work, lambda: reading.cancelled)
+        sizes = [file.bytes for manifest in order.copies.values() for file in manifest.files]
+        return await on_files(sizes, "inspect", disk.delays.patiently, work, lambda: reading.cancelled)
     finally:
         reading.cancel()
 

@@ -23,7 +23,7 @@ from weightline.agent.store.rereading import Pass, Proof, inspect
 from weightline.agent.store.residency import MappedFile, Residency
 from weightline.common.chunks import hash_chunks
 from weightline.common.config import AgentConfig
-from weightline.common.threads import in_thread
+from weightline.common.threads import in_thread, on_files
 from weightline.policy.agent import actions, events, layout
 from weightline.policy.footprint import stored_list_bytes
 from weightline.records.manifests import FileEntry
@@ -295,7 +295,7 @@ class Storage:
         self._running[order.job] = self._tasks.create_task(run())
 
     async def _flush(self, job: int) -> events.Flushed:
-        await in_thread("flush", self._flushes[job].run)
+        await on_files((flush := self._flushes[job]).sizes.values(), "flush", flush.run)
         return events.Flushed(job)
 
     async def _end(self, job: int) -> None:
