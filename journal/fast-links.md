@@ -21,6 +21,9 @@ It saves 14% of the processor time and none of the wait, so **the target of 1.0 
 **It was taken out again.** A full run of the tests then passed the bound on memory in `test_forty_versions_and_every_connection_stay_within_the_memory`, with 664 MiB against 653. Six copies of that test side by side peaked at 620 to 680 MiB with huge pages,
 600 to 669 without, and 579 to 652 on `4b9aed7e`. The peak follows the number of the client's threads that wait for the interpreter, so the bound is tight on a busy host even without them. A gain that shortens no wait did not earn its memory.
 
+The faults are paid once for a fetch, and not for each byte. On another host, with ext4 and four busy cores, the same command cost 1.04 core-seconds a GB for 4.3 GB and 0.86 for 10 GB, one run each and with no change to the code.
+In the first, the client's threads had 45% of the samples, hashing and writing 41%, and Python 12%.
+
 ## Stripes
 
 `bench.transfer.relay`, in GB/s. The source and the sink share the cores that the relay does not have.
@@ -40,6 +43,9 @@ It saves 14% of the processor time and none of the wait, so **the target of 1.0 
 
 The first guess was that writers queue for a file's lock. With 16 files in place of 4 a byte costs the relay 1.45, but the rate stays at 5.5 to 6.0. The likelier limit is the host's memory, which all three machines share. The source's cost for a byte rises by half
 though its work is the same, a profile shows only copies, hashes and ciphers, and eight processes that do nothing but read get 37 to 52 GB/s. A relayed byte is copied six times between the source's file and the sink. No counter confirmed this, and only separate machines with fast links can.
+
+That bare loop had eight threads whatever its cores. It now has one for each stripe. In one round of 4 GiB on 32 quiet cores, it relayed 5.3 GB/s with eight cores and stripes and 3.9 with sixteen, while the agent relayed 5.1 with both.
+So the bare loop gains nothing from further cores on one host either. That does not say which part of the host is the bound, since its threads also share an interpreter and four files.
 
 **Chosen:** a stripe for each 0.8 GB/s of the link, from 8 to 32. It changes nothing up to 50 Gbit/s. Above that, eight threads cannot fill the link by arithmetic, so the choice rests on that and not on a measured gain. A machine with such a link and few cores loses about 12%.
 The number does not follow the cores, since a burst has one number for all its machines. With no `link_bytes_per_s` in the settings it follows the best rate seen, which the cores do limit.

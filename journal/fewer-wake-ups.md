@@ -86,6 +86,10 @@ The first lock of 1 GiB then took 0.11 s, and later ones 0.09 s, so locking side
 Later ones took 0.11 to 0.13 s on both. The rest is the twin's own start, its mapping and the splices, none of which 0.7.0 waited for.
 Larger pipes would allow splicing in several threads, but need a capability that this host refused.
 
+A later trace on four busy cores put the first start of 4 GB at 0.16 to 0.21 s, beside 0.035 s for the server by hand. The lock took 80 to 115 ms of that, most of it in splices, at 13 ms a GB.
+An installed machine sets `vm.compact_unevictable_allowed = 0` and makes none. With the splices switched off in the code to imitate that, the lock took 31 to 49 ms and the start 0.07, 0.09 and 0.12 s beyond the server's own.
+Locking four files side by side took 80 to 116 ms against 78 to 104, since each mapper still splices one file at a time, and was not kept. On 32 quiet cores of another host, with splices, the first start took 0.35 s beside 0.06, so the target of 0.1 s is **missed** there.
+
 ## From the last byte to a ready server
 
 A launch of 128 MiB takes about 120 ms of processor time. The server has over half: 33 to hash, about 15 to map and unmap, and about 13 to start Python. The agent has about 35, and the keeper with the confinement about 20.

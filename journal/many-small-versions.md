@@ -124,3 +124,34 @@ Half of the agent's time goes when it has one core, which points to handing that
 
 It is no regression: the 5 to 8 s that we had recorded for 0.8.0 were on four cores, and on the same 32 cores the two releases are alike. A trace of 100 versions showed about 300 system calls for each, besides 1,300 calls of `futex`.
 In a later profile of 600, steps and reports held the lock for 38% of the samples, threads for 26% and the origin's loop for 10%, and again nothing small stood out.
+
+## Shorter rests, and batches on one thread
+
+We had expected something serial, such as a sync for each version. A trace of the agent's events showed two other limits, one behind the other.
+
+**The rests.** A pin takes six steps. In a line the agent rested nine times as long as each step took, and a step's time includes the work that it does for each pin. So a step came every 130 ms,
+about 37 pins were at work, and 300 needed 7 s for 4.5 s of processor time. A line now rests like any other work, and a step no longer works out checks for copies that have yet to arrive.
+
+**The interpreter lock.** The agent's threads were put to sleep about 210 times for each version, and 25 times when the agent had one core. Each short system call gives the lock to a waiting thread,
+which an idle core must first be woken for. So the disk work of a version of up to eight files and 4 MiB now joins a batch of up to 32 jobs. One thread does them in a row, and the event loop hears of them together.
+If a batch takes over 50 ms and 10 ms a job, the jobs that it has not begun get threads of their own, so a slow or hanging disk is treated as before. Every sync and every check is still made, in the same order for each copy.
+
+These are of 300 versions on 32 quiet cores. Rows with one figure are single runs of a trial. All but the first two are on top of the shorter rests.
+
+| | Seconds | The agent's time | The cold start |
+|---|---|---|---|
+| Before, `7cbd4946` | 8.8, 10.0, 8.8 | 8.0 to 8.7 | 1.3 to 1.5 |
+| Shorter rests | 8.5 | 9.5 | 1.5 |
+| **Batches, as kept** | **6.2, 6.2, 6.1** | 6.1 to 6.3 | 0.9 to 1.1 |
+| Not kept: a line of 64 | 8.5, 8.5, 8.3 | 9.4 to 9.7 | 2.7 to 3.0 |
+| Not kept: short work takes turns on a lock; with the flushes | 8.2; 8.8 | 8.5; 8.7 | 1.6; 1.8 |
+| Not kept: the worker threads share one core; with a line of 64 | 7.2; 6.6 | 7.6; 6.9 | 1.1; 2.5 |
+| Not kept: the whole agent has one core | 4.4 | 3.9 | 0.7 |
+
+Only the line of 64 took turns with the first row. Batches were not timed without the shorter rests.
+Four cores of another host misled us. There the rests alone took 7.1 and 7.8 s down to 3.8, a line of 64 gave 3.1 to 3.6, and batches 3.6 and 4.4 with a quarter less processor time than the rests alone. Few cores hide the cost of the lock.
+
+Both targets are still **missed**. The last row shows that 2 s is out of reach while each version passes through the general fetch, flush and checks in Python: that work is 13 ms a version with no handing over at all.
+The four clients also need 1.5 to 2.1 s only to ask. On four busy cores, 3,000 took 32 s with the shorter rests and a line of 64, and they were not run again with batches.
+
+A profile of the controller with 2,500 showed 7% of its time in unpacking manifests, only to learn that their versions were not from the hub. Orders no longer do that. The gain was not timed by itself.
