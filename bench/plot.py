@@ -5,33 +5,41 @@ from statistics import median
 
 from matplotlib.figure import Figure
 
-SECONDS = {  # The floor, the runs of 0.7.0, and those of 0.6.0.
-    "A new model on 300 full machines": (21.5, [26.8, 25.6, 25.6], [99.2, 47.9]),
-    "A new model on 8 of 24 full machines": (8, [8.8, 8.8, 8.8], [27.8, 19.8, 19.3]),
-    "Three such bursts in a row": (8, [8.8, 8.8, 8.8], [33.5, 37.2, 41.4]),
-    "Recovery from a second loss of machines": (None, [18.5, 16.5, 15.1], [55.5, 71.4]),
+COLOURS = {"0.9.0": "#2a78c2", "0.8.0": "#c4c4c4", "libtorrent": "#e3b562"}
+CASES = {  # The floor in seconds, and each contender's runs in floors.
+    "1,000 replicas on 180 hosts\n(a third run of libtorrent did not finish)": (
+        48,
+        {"0.9.0": [1.150, 1.145, 1.103], "libtorrent": [1.279, 1.285]},
+    ),
+    "300 replicas on one host": (21.5, {"0.9.0": [1.16, 1.18, 1.16], "0.8.0": [1.31, 1.19, 1.17]}),
+    "16 replicas, where each disk holds\nthe only copies of 25 models": (
+        8,
+        {"0.9.0": [1.08, 1.07, 1.08], "0.8.0": [9.30, 8.96, 8.81]},
+    ),
+    "16 replicas, where each disk holds the\nonly copy of one model, with no mirror": (
+        8,
+        {"0.9.0": [5.54, 5.42, 5.45], "0.8.0": [4.64, 4.71, 4.71]},
+    ),
 }
-RELEASES = (("0.7.0", "#2a78c2", -0.19), ("0.6.0", "#c4c4c4", 0.19))
 
 
 def main() -> None:
-    figure = Figure(figsize=(9, 4), layout="constrained")
-    axes, legend = figure.subplots(), {}
-    for row, (floor_s, *results) in enumerate(SECONDS.values()):
-        for (name, colour, shift), runs in zip(RELEASES, results, strict=True):
-            y = row + shift
-            legend[name] = axes.barh(y, median(runs), 0.36, color=colour)
+    figure = Figure(figsize=(9, 4.5), layout="constrained")
+    axes, bars = figure.subplots(), {}
+    for row, (floor_s, contenders) in enumerate(CASES.values()):
+        for y, (name, floors) in zip((row - 0.19, row + 0.19), contenders.items(), strict=True):
+            runs = [floor_s * each for each in floors]
+            bars[name] = axes.barh(y, median(runs), 0.36, color=COLOURS[name])
             (dots,) = axes.plot(runs, [y] * len(runs), "k.", markersize=4)
-            axes.text(max(runs) + 1.2, y, f"{median(runs):.0f} s", va="center")
-        legend["A run"] = dots
-        if floor_s:
-            legend["One copy over one link"] = axes.vlines(floor_s, row - 0.42, row + 0.42, "#e8590c")
-    axes.set_yticks(range(len(SECONDS)), SECONDS)
+            axes.text(max(runs) + 1.2, y, f"{median(runs):.1f} s", va="center")
+        floor = axes.vlines(floor_s, row - 0.42, row + 0.42, "#e8590c")
+    axes.set_yticks(range(len(CASES)), CASES)
     axes.invert_yaxis()
     axes.margins(x=0.1)
-    axes.set_xlabel("Seconds until the replicas serve (bars are medians)")
+    axes.set_xlabel("Seconds until 99% of a new model's replicas run (bars are medians)")
     axes.spines[["top", "right"]].set_visible(False)
-    figure.legend(legend.values(), legend.keys(), loc="outside upper right", ncols=4, frameon=False)
+    legend = {**{name: bars[name] for name in COLOURS}, "A run": dots, "One copy over one link": floor}
+    figure.legend(legend.values(), legend.keys(), loc="outside upper right", ncols=5, frameon=False)
     figure.savefig(Path(__file__).parents[1] / "docs/images/waits.png", dpi=120)
 
 

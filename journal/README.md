@@ -205,6 +205,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [exact-clones](exact-clones.md) | An exact clone of a virtual machine | |
 | [following-a-start-elsewhere](following-a-start-elsewhere.md) | Following a start elsewhere | |
 | [links-between-sites](links-between-sites.md) | Links between sites | |
+| [figures-of-0.7.0-and-0.8.0](figures-of-0.7.0-and-0.8.0.md) | The manual's figures before 0.9.0 | |
+| [figures-of-0.9.0](figures-of-0.9.0.md) | Every run behind the manual's figures, and the runs that gave none | |
 | [costs-of-0.8.0](costs-of-0.8.0.md) | What the fixes of 0.8.0 cost | |
 | [one-model-of-room](one-model-of-room.md) | One model of room | |
 | [sealed-caches](sealed-caches.md) | Sealed caches | |

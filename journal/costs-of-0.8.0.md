@@ -1,6 +1,6 @@
 # What the fixes of 0.8.0 cost
 
-[The manual](../docs/reference/performance.md#what-the-fixes-of-080-cost) has the figures. Each ran in turn with `cb65bce4` on a virtual machine with 32 cores that ran nothing else.
+[The manual](figures-of-0.7.0-and-0.8.0.md#what-the-fixes-of-080-cost) has the figures. Each ran in turn with `cb65bce4` on a virtual machine with 32 cores that ran nothing else.
 The standard burst, the publish and the placements are of `759e5c75`, and the rest of `86493dc8`. Both came before the last fixes.
 
 - The standard burst is 4 to 8% slower, and a publish among sites takes 0.4 s more, which is five round trips. Placements are within the noise.

@@ -89,7 +89,7 @@ The tests of vouching between agents became stories in `tests/unit/policy/test_c
 
 ## Against 0.6.0 on quiet cores
 
-The figures are in [performance.md](../docs/reference/performance.md#bursts-onto-full-disks). The standard burst's p99 fell from 2.2 and 4.6 floors to 1.20 to 1.46, and the
+The figures are in [performance.md](figures-of-0.7.0-and-0.8.0.md#bursts-onto-full-disks). The standard burst's p99 fell from 2.2 and 4.6 floors to 1.20 to 1.46, and the
 small bursts' from between 2.4 and 6.8 to between 1.03 and 1.19. A later attempt to time the standard burst beside 0.5.0 gave nothing: its limit of 150 s cut off the first three runs
 of either release on a host that was losing processor time, and their disks' files left no room for the rest. Allow 300 s a run. The only figures for 0.5.0 on these workloads are
 single runs on busy cores: 1.11 for `bursts-in-a-row` and 1.22 for `sole-victims`.

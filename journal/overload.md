@@ -64,7 +64,7 @@ The profile was flat, and the leader was busy for over nine tenths of a flood, s
 
 ## Where it ended
 
-On a quiet host, alternating with 0.6.0, `peak` rose from 2,169-2,769 placements a second to 3,482-4,234. [The manual](../docs/reference/performance.md#the-control-plane) has those runs. The target of 5,000 is missed.
+On a quiet host, alternating with 0.6.0, `peak` rose from 2,169-2,769 placements a second to 3,482-4,234. [The manual](figures-of-0.7.0-and-0.8.0.md#the-control-plane) has those runs. The target of 5,000 is missed.
 On the busy host:
 
 | Code | Host's load | `peak`, a second | Leader, us a placement | `cold`, p99, ms | `overload`, a second |

@@ -63,6 +63,6 @@ hashing before its purge ended it, counted as a whole copy. Delaying that end ga
 
 ## What it gains
 
-`python -m bench.drive_wear` has the method, and [the manual](../docs/reference/performance.md#new-releases) the share that is written.
+`python -m bench.drive_wear` has the method, and [the manual](figures-of-0.7.0-and-0.8.0.md#new-releases) the share that is written.
 Of that, one whole release in 32 is 3.1 points, and the deltas and records are the rest. A long stream tends to one in 17, plus its deltas.
 With disks of 250 MB/s, the median wait for a pin of 256 MB fell from 1.28 s to 0.28 s, because no write-back comes before it.
