@@ -489,6 +489,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [fetch_never_tries_a_reachable_holder](bugs/fetch_never_tries_a_reachable_holder.md) | A fetch never tried the one holder that it could reach |
 | [fewer_replicas_close_the_catalog_at_the_next_update](bugs/fewer_replicas_close_the_catalog_at_the_next_update.md) | The chart took fewer controllers, and the next update closed the catalog |
 | [files_are_emptied_under_a_wrapped_server](bugs/files_are_emptied_under_a_wrapped_server.md) | A keeper emptied the weights of a server whose wrapper had private mounts |
+| [finished_fetch_is_called_stalled](bugs/finished_fetch_is_called_stalled.md) | A start was called stalled just after a long fetch had ended |
 | [finished_hub_download_is_refused](bugs/finished_hub_download_is_refused.md) | A small model from a repository of several sizes was refused as unfinished |
 | [first_container_reads_rot_from_its_init](bugs/first_container_reads_rot_from_its_init.md) | A Pod's first container started on rot that came while its init container ran |
 | [first_enrolment_as_root](bugs/first_enrolment_as_root.md) | A first run as root left an agent that its unit could not start |

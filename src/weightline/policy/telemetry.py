@@ -194,6 +194,10 @@ class Telemetry:
         self.flows.hear(last, news)
         self.study(news, now)
         times = self._advanced_at.pop(news.machine, {})
+        if ended := times.keys() - {work.version for work in news.work}:  # That is progress too.
+            for held in news.holdings:
+                if held.start_id in self._attempted_at and not ended.isdisjoint(held.spec.versions):
+                    self._attempted_at[held.start_id] = now
         if news.work:
             before = {(work.version, work.phase, work.done_bytes) for work in last.work} if last else set()
             self._advanced_at[news.machine] = {

@@ -2,7 +2,7 @@ import pytest
 
 from weightline.policy.telemetry import FAILOVER_S, RECONNECT_S, Telemetry
 from weightline.records.reasons import Code
-from weightline.records.reports import CopyWork, Phase, Presence, Report
+from weightline.records.reports import CopyWork, Holding, Phase, Presence, Report
 from weightline.records.starts import Start, StartSpec, State
 
 
@@ -59,6 +59,19 @@ def test_a_start_that_stands_still_gets_a_reason_even_if_reports_keep_coming():
     assert (progress.done_bytes, progress.eta_s, reason) == (50, 5, None)
     telemetry.hear(fetching(2, 50), 27)
     assert telemetry.progress(start, 100, 28)[1].code is Code.STALLED
+
+
+@pytest.mark.parametrize("phase", [Phase.WAITING, Phase.PINNED])
+def test_a_long_fetch_that_has_just_ended_is_not_called_stalled(phase: Phase):
+    telemetry = connected()
+    start = Start("s", StartSpec("a:1"), State.QUEUED, 0, "m0", 1)
+    held, other = (Holding("s", 1, start.spec, (0,), phase),), (CopyWork("b:1", Phase.FETCHING, 1, 100, 10),)
+    telemetry.start_changed(None, start, 0)
+    telemetry.hear(fetching(1, 90), 60)
+    telemetry.hear(Report("m0", 1, 2, 1, 1, holdings=held, work=other), 61)
+    assert telemetry.progress(start, 100, 61)[1] is None
+    telemetry.hear(Report("m0", 1, 3, 1, 1, holdings=held), 69)
+    assert telemetry.progress(start, 100, 70)[1].code is Code.STALLED
 
 
 def test_an_agent_that_is_hung_up_on_just_after_an_outage_has_the_longer_time_to_return():
