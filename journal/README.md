@@ -422,6 +422,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [distributed_checkpoint_is_refused](bugs/distributed_checkpoint_is_refused.md) | A sound distributed checkpoint was refused |
 | [docker_mount_stays_writable](bugs/docker_mount_stays_writable.md) | A container's mount of a copy stayed writable |
 | [double_star_exclude_publishes_the_files](bugs/double_star_exclude_publishes_the_files.md) | `--exclude '**/secrets/**'` published the secrets |
+| [downgraded_neighbour_loses_its_files](bugs/downgraded_neighbour_loses_its_files.md) | A purge deleted the files of a cluster that had gone back to 0.8.0 |
 | [download_into_an_empty_subfolder_is_unseen](bugs/download_into_an_empty_subfolder_is_unseen.md) | A stopped download into a subfolder was not seen before its first file had arrived |
 | [drain_advises_a_stop_for_a_pod](bugs/drain_advises_a_stop_for_a_pod.md) | A drain advised `weightline stop` for a Pod |
 | [drain_after_one_crash_drops_an_adapter](bugs/drain_after_one_crash_drops_an_adapter.md) | After one crash, a drain left a sound adapter on no replica |

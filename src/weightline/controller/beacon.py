@@ -17,6 +17,8 @@ from weightline.common import checked_json
 from weightline.etcd.gossip import Membership
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket
+from weightline.origin.uses import STILL_INDEXED
+from weightline.records.levels import INDEX_LEVEL
 from weightline.records.reasons import Code, WeightlineError
 
 LOOK_EVERY_S = 1.0
@@ -92,9 +94,11 @@ class Beacon:
             await asyncio.sleep(LOOK_EVERY_S + PATIENCE_S)
 
     async def _write(self, own: Membership) -> None:
+        is_upgraded = self._catalog.format >= INDEX_LEVEL
         found = await self._read()
         if own not in found.values() and (own.version or self._catalog.has_lost_writes):
-            await self._bucket.put(f"{self._folder}/{layout.new_id()}", checked_json.encode(own))
+            suffix = STILL_INDEXED * (is_upgraded and all(key.endswith(STILL_INDEXED) for key in found))
+            await self._bucket.put(f"{self._folder}/{layout.new_id()}{suffix}", checked_json.encode(own))
         rejoin, now = self._replica.rejoin, monotonic()
         self._rivals = {k: self._rivals.get(k, now) for k in found if found[k].generation > own.generation}
         is_unanimous = not rejoin.absent(now) and rejoin.known_generation(now) == own.generation

@@ -8,7 +8,7 @@ from weightline.origin import layout
 from weightline.origin.listing import exists, whole_sizes
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
-from weightline.origin.uses import COMPLETE
+from weightline.origin.uses import COMPLETE, vouchers
 from weightline.publish.abandoned import abort_old_uploads
 from weightline.records.deltas import all_stored
 from weightline.records.levels import INDEX_LEVEL
@@ -61,11 +61,14 @@ async def _seal_notes(core: Purger) -> None:
 
 async def _vouch_for_index(core: Purger, store: Origin) -> None:
     """No controller of this cluster can write a hold without entries any more. A new cluster never has."""
-    if not await exists(store.bucket, f"{COMPLETE}/{core.catalog.cluster}"):
-        if core.catalog.state.versions or not await whole_sizes(store.bucket, COMPLETE):
+    bucket, cluster, claimants = store.bucket, core.catalog.cluster, core.recovery.facts.claimants
+    due = sorted(vouchers({cluster}, await bucket.sizes(f"{layout.CONTROLLERS}/{cluster}")))
+    if not all([await exists(bucket, key) for key in due]):
+        theirs = vouchers(claimants, await whole_sizes(bucket, layout.CONTROLLERS)) if claimants else ()
+        if core.catalog.state.versions or not await whole_sizes(bucket, COMPLETE):
             await store.complete_index()
-        for cluster in (*sorted(core.recovery.facts.claimants), core.catalog.cluster):
-            await store.bucket.put(f"{COMPLETE}/{cluster}", b"")
+        for key in (*sorted(theirs), *due):
+            await bucket.put(key, b"")
 
 
 async def sweep(core: Purger) -> None:

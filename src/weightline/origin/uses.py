@@ -1,7 +1,8 @@
 """An index of the holds by file, so that a purge reads only the holds that concern it.
 
 Each entry is an empty object, and is in place before the hold's writer looks for copies. Release 0.8.0 writes
-none, so the index counts only once every cluster on the origin has said that its holds are in it.
+none, so the index counts only once every cluster on the origin has said that its holds are in it. A restore
+can take a cluster back to 0.8.0, so it must say that again for each beacon that such a release may have left.
 """
 
 import sys
@@ -18,6 +19,8 @@ from weightline.origin.tasks import in_parallel, together
 from weightline.records.reasons import Code, WeightlineError
 
 COMPLETE = f"{layout.USES}/complete"
+STILL_INDEXED = ".indexed"
+"""Ends the key of a beacon whose catalog 0.8.0 cannot open, if those of all before it end so too."""
 MOST_ENTRIES = 512
 """A hold on more files has a single entry, which every purge follows."""
 MOST_LOOKS = 4_000
@@ -46,10 +49,18 @@ async def read_hold(bucket: Bucket, hold: str, size: int) -> list[str] | None:
         raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
 
 
+def vouchers(clusters: Collection[str], beacons: Collection[str]) -> set[str]:
+    """The keys by which those clusters say that their holds are in the index."""
+    doubted = (key.split("/")[2:] for key in beacons if not key.endswith(STILL_INDEXED))
+    names = (*clusters, *(".".join(parts) for parts in doubted if parts[0] in clusters))
+    return {f"{COMPLETE}/{name}" for name in names}
+
+
 async def users_of(bucket: Bucket, hashes: Collection[str]) -> set[str] | None:
     """The hashed names of all versions that may hold one of these files. None if any may."""
-    lists, complete = await in_parallel(partial(whole_sizes, bucket), (layout.CATALOGS, COMPLETE))
-    is_whole = complete and all(f"{COMPLETE}/{key.split('/')[2]}" in complete for key in lists)
+    folders = layout.CATALOGS, layout.CONTROLLERS, COMPLETE
+    lists, beacons, complete = await in_parallel(partial(whole_sizes, bucket), folders)
+    is_whole = complete and vouchers({key.split("/")[2] for key in lists}, beacons) <= complete.keys()
     if not is_whole or len(hashes) > MOST_LOOKS:
         return None
     found = await in_parallel(lambda file: whole_sizes(bucket, f"{layout.USES}/{file}"), (_ANY_FILE, *hashes))

@@ -10,9 +10,11 @@ from tests.support.simulation import fleet_stories
 from tests.support.simulation.fleet_stories import Story, _cause_of, _lose_everything, _view
 from tests.support.simulation.names import SharedNames
 from tests.support.simulation.purge_stories import _cluster, _keys_in, _pair, _purge, _save
+from weightline.common import checked_json
 from weightline.controller import sweeping
 from weightline.controller.api import versions
-from weightline.origin import layout, purge, store
+from weightline.etcd.gossip import Membership
+from weightline.origin import layout, purge, store, uses
 from weightline.records.headers import TERMS_HEADER
 from weightline.records.views import PUBLISHING_HEADER, VersionBody
 
@@ -85,6 +87,25 @@ async def a_neighbour_keeps_what_it_saved_before_there_was_an_index(world: Share
         await _purge(b, name)
         assert _keys_in(world, layout.FILES) == files
     assert _records_of("m:1", _keys_in(world, layout.USES))
+
+
+@story
+async def a_neighbour_keeps_what_it_saved_after_going_back_to_an_earlier_release(world: SharedNames) -> None:
+    a, b = await _cluster(world, "a"), await _cluster(world, "b")
+    await asyncio.sleep(SETTLED_S)
+    await _save(world, a, "m:1")
+    files, catalog = _keys_in(world, layout.FILES), a.leader.core.catalog
+    # This is what 0.8.0 leaves when it restores a backup and then saves the version.
+    restored = checked_json.encode(Membership(0, (), generation=catalog.generation))
+    key = f"{layout.CONTROLLERS}/{catalog.cluster}/{layout.new_id()}"
+    await a.insist(lambda core: core.origin.bucket.put(key, restored))
+    _lose(world, *_records_of("m:1", _keys_in(world, layout.USES)))
+    for name, pause_s in (("before:1", 0.0), ("after:1", SETTLED_S)):
+        await asyncio.sleep(pause_s)
+        await _save(world, b, name, like="m:1")
+        await _purge(b, name)
+        assert _keys_in(world, layout.FILES) == files
+    assert await a.insist(lambda core: uses.users_of(core.origin.bucket, ["0" * 64])) == set()
 
 
 @story
