@@ -57,7 +57,10 @@ That rule only guessed at a queue from the rate of arrivals. It did not cover a 
 | Count a machine in line as heard | No. The scheduler would take it for connected |
 | **Name the machines whose heartbeats come from the line** | Chosen. Each keeps only itself from silence, and only if it is the process on record, since a successor waits for that silence |
 
-In a first join of 10,000 on a host with a load above 50, 845 were called silent before and none after, in one run each.
+In a first join of 10,000 on a host with a load above 50, 845 were called silent before, and 0, 46 and 13 in three runs after. The last two had the rule as it is,
+which tells of a machine only once it has waited a second. In the last, one controller's silences were looked at: one was a new machine that took over 10 s to get back in line,
+one had lost its connection, and the rest had open connections and sent nothing. The benchmark runs 625 agents in each process, and those stood still for up to 3.6 s, which
+later in that run silenced 1,504.
 
 ## A restore
 
@@ -95,7 +98,7 @@ A profile of a restart that took 15 s found no stage that is worth its risk:
 | Stage | Seconds | What could be done |
 |---|---|---|
 | The process's imports, the ballot and etcd's start | 4.5 | |
-| Decoding and packing versions | 3.5, of which zstd takes 1.4 | A shared compressor cut 28 µs to 21. Packing later would take 175 MB more for a while |
+| Decoding and packing versions | 3.5, of which zstd takes 1.4 | Reusing compressors cut 28 µs to 21. Packing later would take 175 MB more for a while |
 | The indexes of the image and the scheduler | 2.1 | They are spread over dozens of listeners |
 | 2,200 pages from etcd | 1 or more | A page of 32 versions can already have 190 MB |
 | The slower controller's load, greetings and the first step | 2.5 | etcd's leader checks its history beside its load, which costs it 1.5 s |
