@@ -1216,6 +1216,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [tutorial_runtime_refuses_a_stable_name](bugs/tutorial_runtime_refuses_a_stable_name.md) | The tutorial's runtime refused a stable name for its model |
 | [two_budgets_keep_a_pod_that_cannot_start](bugs/two_budgets_keep_a_pod_that_cannot_start.md) | Two budgets kept a Pod that could never start |
 | [two_hosts_swap_a_nodes_key](bugs/two_hosts_swap_a_nodes_key.md) | Two hosts under one Node's name took its key from each other for ever |
+| [two_machines_each_held_the_others_last_chunk](bugs/two_machines_each_held_the_others_last_chunk.md) | Two machines each held up the other's last chunk |
 | [two_machines_kill_ready_servers](bugs/two_machines_kill_ready_servers.md) | Machines that ended ready servers got a good release rolled back for good |
 | [two_restores_both_succeed](bugs/two_restores_both_succeed.md) | Two restores at once both reported success |
 | [two_restores_double_anywhere_replicas](bugs/two_restores_double_anywhere_replicas.md) | After restores of both sites in turn, a retry ran replicas twice |

@@ -79,10 +79,9 @@ class Requests:
             self._give_back(self._take_oldest())
 
     def _claim_other(self, others: Observed, now: float) -> Piece | None:
-        if (
-            now < self._help_at
-            or sum(piece.stripe != self._stripe for piece in self.asked) >= self._help_window
-        ):
+        """Never behind a piece of its own, for which its source may be awaiting that very chunk."""
+        is_done = all(piece.stripe != self._stripe for piece in self.asked)
+        if now < self._help_at or len(self.asked) >= self._help_window or not is_done:
             return None
         lacking = self._stripes.lacking_bytes
         for stripe in sorted(range(len(others.stripes)), key=lacking.__getitem__, reverse=True):

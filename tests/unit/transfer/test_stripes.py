@@ -8,7 +8,10 @@ import pytest
 
 from weightline.common.chunks import chunk_bytes_for
 from weightline.records.manifests import FileEntry, Manifest
+from weightline.records.plans import StripeState
 from weightline.transfer.files import ArrivingFile
+from weightline.transfer.requests import Requests
+from weightline.transfer.stripe_events import Observed
 from weightline.transfer.stripes import Allowance, Piece, Stripes
 from weightline.transfer.wire import Keepalive
 
@@ -82,3 +85,13 @@ def test_a_head_start_is_not_spent_while_its_pieces_are_on_their_way() -> None:
         pass
     assert allowance.spent_at == math.inf
     assert stripes.claim(0) is None and allowance.spent_at < math.inf
+
+
+def test_no_chunk_of_another_stripe_is_asked_for_behind_one_that_the_source_may_lack() -> None:
+    """Two machines that feed each other would each hold the chunk that the other waits for."""
+    stripes, _ = stripes_of([10**6])
+    requests, others = Requests(stripes, 0), Observed([StripeState(10**6)] * 2, [None, None])
+    own, _ = requests.top_up(10**7, others, 0.0)
+    assert {piece.stripe for piece in own} == {0}
+    requests.settle([True] * len(own), 0.0)
+    assert {piece.stripe for piece in requests.top_up(10**7, others, 0.0)[0]} == {1}
