@@ -14,6 +14,7 @@ from weightline.policy.footprint import overhead
 from weightline.records import commands
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code
+from weightline.records.reports import CopyWork, Phase
 from weightline.records.sites import Site
 from weightline.records.starts import State
 
@@ -265,3 +266,19 @@ def test_among_sites_a_start_has_a_proof_within_a_second_if_the_other_custodian_
     start = cluster.start("new:1", "m0")
     cluster.run(1)
     assert cluster.origin_reads == [("m0", "old:1")] and cluster.latest(start).state is State.RUNNING
+
+
+def test_a_head_start_that_advances_shows_no_trouble_until_a_question_has_failed():
+    cluster, _ = begun_with_checks_out()
+    agent = cluster.nodes["m0"].agent
+    store, work = agent.state.store, CopyWork("new:1", Phase.FETCHING, MB, 400 * MB)
+
+    def causes() -> list[str | None]:
+        agent.tell(events.Tick(fetches=dict.fromkeys(agent.head_starts, work)))
+        return [each.reason and each.reason.cause for each in store.work()]
+
+    causes()
+    cluster.run(3)
+    assert store.last_copies.late(cluster.now) and causes() == [None]
+    cluster.origin_is_away = True
+    assert Cluster.answer(cluster, "m0") and causes() == ["last_copy"]

@@ -214,6 +214,10 @@ class LastCopies:
         """The versions whose latest question was answered with a loss or a problem."""
         return [v for v, check in self._checks.items() if check.answered_at < inf and not check.confirmed]
 
+    def has_met_trouble(self) -> bool:
+        """Whether some question has failed, which says more than one that is only late."""
+        return any(isinstance(c.news, LookedElsewhere) and c.news.problem for c in self._checks.values())
+
     def hopeless(self, patience_s: float, now: float) -> list[str]:
         """The versions whose question has failed, or has been out for that long."""
         return [

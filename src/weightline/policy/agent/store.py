@@ -628,8 +628,10 @@ class Store:
         elif (work := self._held_up.get(version)) and not needs.awaited.keys() <= self.usage.copies.keys():
             # Another start may be able to use the free space at once.
             self._stages.abandon(copy)
-        elif work and work.reason and work.reason.code is Code.STALLED and is_advancing:
-            del self._held_up[version]
+        elif work and work.reason and is_advancing:
+            is_only_late = work.reason.code is Code.STALLED or not self.last_copies.has_met_trouble()
+            if is_only_late:
+                del self._held_up[version]
 
     def _attempt(self, manifest: Manifest) -> _Attempt:
         attempt = self._attempts.get(manifest.version)
