@@ -137,3 +137,7 @@ A model that wrote none of these changes checked each one. Changes that only add
 | The tests in `test_bad_gpus` that expect nothing to be set aside | Nothing, but one model's failures can no longer set a GPU aside | **They had become looser.** Without `_is_proven`, 1 failed where 12 had, and without `LEAST_ODDS` or `_setup` none did. They now also require that no GPU is named, and 13, 1 and 1 fail. The checker made this change |
 | The tests in `test_bad_gpus` that expect a GPU to be set aside | Two models take turns. Under one deployment the GPU is only named | They follow the new rule, which does less for a fleet with one model. In 400 s a deployment that filled its fleet lost 71 servers on that GPU, where it had lost 3 |
 | The fault suites of reloads and standbys | They share their command line | They are the same, with the same defaults and judges |
+| The judge of storms, while the catalog is away | Each replica on sound bytes must have a server again, where the count had to be the same | The old check failed seeds 7004 and 8006, in which a copy had rotted. No server may be launched on that, as `test_none_runs_on_a_copy_that_was_damaged_since` requires. The checker made this change, so it is not yet checked by another |
+| `test_steps_are_put_off_for_longer_only_while_nothing_but_a_line_waits` | It was deleted | It went with the longer rest that it tested, which no promise needs |
+| `test_departures`, on the list of other versions | It waits for any listing, and tells the list of a purge as the catalog would | It holds. The answers that it asserts are the same |
+| The simulation of ageing | A site's set of unlisted purged names may grow | It is looser by one name for each purged version, as for the other lists of such names. A cluster that is no site is no longer checked for that growth |

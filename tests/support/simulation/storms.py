@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from collections.abc import Sequence
 
+from tests.support.agent.fake_agent import Server
 from tests.support.simulation.groups import GroupWorld
 from tests.support.simulation.nodes import DEAD_AFTER_S, Controller, Machine
 from tests.support.simulation.world import play
@@ -56,8 +57,7 @@ class StormWorld(GroupWorld):
             process.can_send = process.can_receive = True
             await asyncio.sleep(self.rng.uniform(0, 0.5))
 
-    async def _lose_catalog(self, machines: Sequence[Machine]) -> int:
-        """Returns how many of the deployment's servers were ready at its end."""
+    async def _lose_catalog(self, machines: Sequence[Machine]) -> None:
         self.consensus.has_quorum = False
         for machine in machines:
             await asyncio.sleep(self.rng.choice([0, 0, 2]))
@@ -66,11 +66,14 @@ class StormWorld(GroupWorld):
                 machine.process.context.run(machine.agent.end_server, name)
         await asyncio.sleep(RESTART_S)
         self.consensus.has_quorum = True
-        return self._serving()
+
+    def _servers(self) -> dict[str, Server]:
+        """The deployment's that serve."""
+        servers = (each for machine in self.machines for each in machine.agent.servers.items())
+        return {name: s for name, s in servers if s.start.deployment and s.ready and not s.stopping}
 
     def _serving(self) -> int:
-        servers = (each for machine in self.machines for each in machine.agent.servers.values())
-        return sum(each.ready and not each.stopping for each in servers if each.start.deployment)
+        return len(self._servers())
 
     def _replicas_by_server(self) -> dict[str, str]:
         servers = (each for machine in self.machines for each in machine.agent.servers.items())
@@ -101,7 +104,10 @@ class StormWorld(GroupWorld):
         await self._settle()
         count, has_groups = self._serving(), bool(state.members)
         if not has_groups:
-            assert await self._lose_catalog(self.machines) == count, "a replica was not restarted"
+            sound = {name for name, each in self._servers().items() if not each.has_wrong_bytes}
+            await self._lose_catalog(self.machines)
+            is_back = sound <= self._servers().keys() and self._serving() <= count
+            assert is_back, "a replica was not restarted"
             await self._settle()
         cut = self.machines if has_groups else self.rng.sample(self.machines, self.rng.randint(2, 5))
         replicas = self._replicas_by_server()
