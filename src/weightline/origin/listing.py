@@ -53,13 +53,16 @@ async def whole_sizes(bucket: Bucket, folder: str, strict: bool = False) -> dict
     return {one["path"]: one["size"] async for page in whole_pages(bucket, folder, strict) for one in page}
 
 
-async def read_listed(bucket: Bucket, key: str, size: int) -> bytes | None:
-    """An object that a listing showed with that size, or None if it has been deleted since."""
+async def read_listed(bucket: Bucket, key: str, size: int, surely: bool = True) -> bytes | None:
+    """An object that a listing showed with that size, or None if it has been deleted since.
+
+    Unless `surely` is off, another listing must bear that out.
+    """
     try:
         if len(data := await bucket.get(key)) == size:
             return data
     except Gone:
-        if key not in await whole_sizes(bucket, key.rpartition("/")[0]):
+        if not surely or key not in await whole_sizes(bucket, key.rpartition("/")[0]):
             return None
     raise _unbelievable(bucket, f"it lists {key} but does not send it")
 

@@ -92,8 +92,10 @@ class Shelf:
 
     async def _read(self) -> dict[str, bytes]:
         async def read(key: str) -> bytes | None:
-            return self._seen.get(key) or await read_listed(self._bucket, key, sizes[key])
+            # Racing writers delete what was just listed, and the next listing shows that anyway.
+            return self._seen.get(key) or await read_listed(self._bucket, key, sizes[key], key in missed)
 
+        missed = set[str]()
         for _ in range(_MOST_TRIES):
             try:
                 # A false listing is empty, which only makes the shelf look lost.
@@ -105,6 +107,7 @@ class Shelf:
             if len(objects) == len(sizes):
                 self._seen = {key: content for key, content in objects.items() if self._is_whole(content)}
                 return objects
+            missed |= sizes.keys() - objects.keys()
         raise self._unusable("has too many writers in")
 
     def _whole(self, objects: dict[str, bytes]) -> list[bytes]:

@@ -3,7 +3,7 @@
 import asyncio
 from random import Random
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -58,9 +58,11 @@ async def test_a_flood_of_saves_in_several_sites_shares_its_writes(seed):
 
     bucket, names = ShuffledBucket(Random(seed)), [Taken(f"m:{n}", (f"{n:024x}",)) for n in range(400)]
     sites, bucket.put = [Shelf(bucket, "fleet", 0) for _ in range(4)], AsyncMock(wraps=bucket.put)
+    bucket.pages = Mock(wraps=bucket.pages)
     await sites[0].enter([], are_all=True)
     await asyncio.gather(*map(save, range(len(names))))
     assert bucket.put.call_count < len(names) / 4
+    assert not bucket.pages.called, "a listing that runs on beyond its folder is not needed after a race"
 
 
 @pytest.mark.parametrize("seed", range(20))
