@@ -88,6 +88,14 @@ class Caller:
             self._first.invite_site()  # A fleet's register of names begins with its first invitation.
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(self._publish, self._plan.workload.models[:-1]))
+        self._in_each(self._import_held)
+
+    def _import_held(self, site: str, client: Client) -> None:
+        """As the starts would have done that brought those copies."""
+        machines = {node.name for node in self._plan.of("agent", site)}
+        disks = (disk for disk in self._plan.workload.preload if f"m{disk.machine}" in machines)
+        for version in sorted({version for disk in disks for version in disk.versions}):
+            until(f"{site} to import {version}", lambda version=version: client.get_version(version))
 
     def burst(self, name: str, size: int | None, limit_s: float, loses_a_site: bool) -> Burst:
         model = self._plan.newcomer(name, size)

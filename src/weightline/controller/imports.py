@@ -40,6 +40,8 @@ from weightline.sites.summaries import Topic
 
 ROUND_S = 6 * 3600.0
 TICK_S, RETRY_S = 0.5, 3.0
+UNAWAITED_AT_ONCE, PEERS_RACED = 4, 3
+"""All sites may have thousands of marks to make, and a peer that is asked may ask the same slow origin."""
 LOOK_S = CONSENT_S
 """A bar that two looks find without a ruling is of a retirement that was given up."""
 
@@ -60,6 +62,7 @@ class Imports:
     def __init__(self, core: Basics) -> None:
         self._core, self._state, self._sites = core, core.catalog.state, core.sites
         self._marking: dict[str, asyncio.Task[WeightlineError | None]] = {}
+        self._unawaited: dict[str, None] = {}
         self._bars: set[str] = set()
         self._sites.serve(MARK_FOR, self._mark_for)
         self._sites.publish(TRACE, lambda: trace_of(self._state))
@@ -106,6 +109,11 @@ class Imports:
         if is_due and self.seat and name not in self._marking:
             self._marking[name] = asyncio.create_task(self._try_to_mark(name))
 
+    def _begin_in_turn(self, *copies: str) -> None:
+        self._unawaited |= dict.fromkeys(map(version_of, copies))
+        while self._unawaited and len(self._marking) < UNAWAITED_AT_ONCE:
+            self.begin(self._unawaited.popitem()[0])
+
     async def mark(self, versions: Iterable[str]) -> None:
         """Returns once this site may use those of them that it knows, or knows them to be retired."""
         names = [name for name in map(version_of, versions) if name in self._state.versions]
@@ -131,10 +139,9 @@ class Imports:
         for old, new in transitions if self._sites.home.leads and round_of(self._state) else ():
             if type(new) is Inventory:
                 before = (*old.versions, *old.deltas) if type(old) is Inventory else ()
-                for copy in sorted({*new.versions, *new.deltas}.difference(before)):
-                    self.begin(version_of(copy))
+                self._begin_in_turn(*sorted({*new.versions, *new.deltas}.difference(before)))
             elif type(new) is ImportMark and is_held(self._state, new.name):
-                self.begin(new.name)
+                self._begin_in_turn(new.name)
 
     async def _try_to_mark(self, name: str) -> WeightlineError | None:
         core, sites = self._core, self._sites
@@ -149,8 +156,10 @@ class Imports:
             tries = [
                 partial(Ledger(s, present.name).mark, present.number, name) for s in (core.origin, *mirrors)
             ]
-            tries += [partial(sites.ask, peer, MARK_FOR, wanted, WAIT_S) for peer in peers]
-            verdict, _, _ = await staggered_race(tries, ORIGIN_ALONE_S)
+            asks = [partial(sites.ask, peer, MARK_FOR, wanted, WAIT_S) for peer in peers]
+            verdict, _, _ = await staggered_race(tries + asks[:PEERS_RACED], ORIGIN_ALONE_S)
+            if verdict is None and asks[PEERS_RACED:]:
+                verdict, _, _ = await staggered_race(asks[PEERS_RACED:], None)
             if verdict is None:
                 message = f"{name} is new to this site, and no store or site that has it can record that"
                 return WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "import_failed")
@@ -165,6 +174,7 @@ class Imports:
             return error
         finally:
             del self._marking[name]
+            self._begin_in_turn()
 
     async def _mark_for(self, sender: Site, wanted: Wanted) -> bool | Ruling:
         core, state, name = self._core, self._state, wanted.version
@@ -193,8 +203,7 @@ class Imports:
                 elif core.monotonic() > looked_at + LOOK_S:
                     looked_at = core.monotonic()
                     # A mark may have failed, or an earlier leader may have left it undone.
-                    for copy in (*self._state.holders, *self._state.delta_holders):
-                        self.begin(version_of(copy))
+                    self._begin_in_turn(*self._state.holders, *self._state.delta_holders)
                     if core.now() > present.began_at + ROUND_S or not await self._is_sound(present):
                         await self._begin_round()
             except Exception as error:  # Nothing that a store answers may stop the controller.

@@ -9,7 +9,7 @@ import re
 import shutil
 import threading
 import time
-from bisect import bisect_left, bisect_right, insort
+from bisect import bisect_left, insort
 from functools import lru_cache, partial
 from pathlib import Path
 
@@ -99,9 +99,15 @@ class ObjectFiles:
 
     def has(self, key: str) -> bool:
         """Whether the object exists and is durable."""
-        with self._indexing:
-            at = bisect_left(self._keys, key)
-            return self._keys[at : at + 1] == [key]
+        return self._keys_from(key, 1) == [key]
+
+    def _keys_from(self, first: str, count: int) -> list[str]:
+        """Takes no lock, behind which thousands of requests would pile up, so it checks what it has found."""
+        while True:
+            before = min(at := bisect_left(self._keys, first), 1)
+            near = self._keys[at - before : at + count]
+            if bisect_left(near, first) == before:
+                return near[before:]
 
     def open(self, key: str) -> tuple[SharedFile, os.stat_result]:
         """Raises FileNotFoundError unless it has the object."""
@@ -116,9 +122,7 @@ class ObjectFiles:
         self._take_in_strangers()
         page: list[tuple[str, os.stat_result]] = []
         while len(page) < count:
-            with self._indexing:
-                at = max(bisect_left(self._keys, prefix), bisect_right(self._keys, after))
-                following = self._keys[at : at + min(count - len(page), _KEYS_A_TURN)]
+            following = self._keys_from(max(prefix, after + "\0"), min(count - len(page), _KEYS_A_TURN))
             for after in following:
                 if not after.startswith(prefix):
                     return page

@@ -31,6 +31,13 @@ SEND_BYTES = 8 * 1024 * 1024
 """Each call takes a turn at the interpreter lock, and those turns are what limits the rate."""
 IDLE_S = 300.0
 """A connection that has made no progress for this long is closed."""
+MOST_BRIEF, _BRIEF_BYTES = 64, 1024 * 1024
+"""With so many listings and small writes under way, most new connections are left in the kernel's queue.
+
+Each would add a thread and a handshake to the delay, and a caller that gives up comes back with another.
+"""
+MOST_CONNECTIONS = 4096
+"""Beyond these it takes one only as another ends, so whatever its threads have piled up behind can drain."""
 _POLL_S = 0.1
 _ACCEPTING_THREADS = 16
 _DISCARD_S = 10.0
@@ -67,7 +74,9 @@ class Request(BaseHTTPRequestHandler):
         connection: socket.socket,
         answer: Callable[["Request"], Reply | None],
         alive: Callable[[], None],
+        brief: set["Request"],
     ) -> None:
+        self._brief = brief
         self._answer = answer
         self._alive = alive
         self._unread_bytes = 0
@@ -83,7 +92,13 @@ class Request(BaseHTTPRequestHandler):
             self.send_error(HTTPStatus.LENGTH_REQUIRED, "give a Content-Length")
             return
         self.body_bytes = self._unread_bytes = int(length)
-        if reply := self._answer(self):
+        if (self.command != "GET" or self.query) and self.body_bytes < _BRIEF_BYTES:
+            self._brief.add(self)
+        try:
+            reply = self._answer(self)
+        finally:
+            self._brief.discard(self)
+        if reply:
             self.send_head(reply.status, reply.headers, len(reply.body), reply.body)
         # A client reads a refusal only once it has sent its whole body.
         give_up_at = time.monotonic() + _DISCARD_S
@@ -185,8 +200,10 @@ class HttpServer:
         self._tls = tls
         self._answer = answer
         self._alive_at: dict[socket.socket, float] = {}
+        self._brief: set[Request] = set()
         self._closing = threading.Lock()
-        self._vacancies = threading.Semaphore(_ACCEPTING_THREADS)
+        self._vacancies = deque(range(_ACCEPTING_THREADS))
+        """Not a semaphore, whose lock a thread may hold while it waits for the interpreter's."""
 
     def serve(self, stop: threading.Event) -> None:
         self._listener.setblocking(True)
@@ -200,14 +217,19 @@ class HttpServer:
             self._add_acceptors(stop, _ACCEPTING_THREADS)
             if (now := time.monotonic()) > sweep_at:
                 sweep_at = now + IDLE_S / 10
-                self._hang_up(now - IDLE_S)
+                self._hang_up(now - (IDLE_S if len(self._alive_at) < MOST_CONNECTIONS else IDLE_S / 10))
         self._listener.shutdown(socket.SHUT_RDWR)
         self._hang_up(float("inf"))
 
     def _add_acceptors(self, stop: threading.Event, most: int) -> None:
-        while (most := most - 1) >= 0 and self._vacancies.acquire(blocking=False):
+        while (most := most - 1) >= 0 and self._take_vacancy():
             if not try_to_start("origin", partial(self._accept, stop)):
-                self._vacancies.release()
+                self._vacancies.append(0)
+
+    def _take_vacancy(self) -> bool:
+        with suppress(IndexError):
+            return len(self._alive_at) < MOST_CONNECTIONS and self._vacancies.pop() is not None
+        return False
 
     def _accept(self, stop: threading.Event) -> None:
         while True:
@@ -215,7 +237,7 @@ class HttpServer:
                 try:
                     connection = self._listener.accept()[0]
                 finally:
-                    self._vacancies.release()
+                    self._vacancies.append(0)
                 if self._tls:
                     connection = self._tls.wrap_socket(
                         connection, server_side=True, do_handshake_on_connect=False
@@ -227,9 +249,9 @@ class HttpServer:
                 self._note_alive(connection)
                 if stop.is_set():
                     return self._close(connection)
-                self._add_acceptors(stop, 2)
+                self._add_acceptors(stop, 2 if len(self._brief) < MOST_BRIEF else 0)
                 self._converse(connection)
-            if stop.is_set() or not self._vacancies.acquire(blocking=False):
+            if stop.is_set() or not self._take_vacancy():
                 return None
 
     def _converse(self, connection: socket.socket) -> None:
@@ -237,7 +259,7 @@ class HttpServer:
             with suppress(OSError):
                 if isinstance(connection, ssl.SSLSocket):
                     connection.do_handshake()
-                Request(connection, self._answer, partial(self._note_alive, connection))
+                Request(connection, self._answer, partial(self._note_alive, connection), self._brief)
         finally:
             self._close(connection)
 
@@ -247,7 +269,7 @@ class HttpServer:
     def _close(self, connection: socket.socket) -> None:
         with self._closing:
             del self._alive_at[connection]
-            connection.close()
+        connection.close()
 
     def _hang_up(self, quiet_since: float) -> None:
         with self._closing:

@@ -27,7 +27,7 @@ async def whole_pages(
     inside, last = f"{folder}/", after
     for final in False, True:
         try:
-            async for page in _pages(bucket, last or just_before(folder)):
+            async for page in _pages(bucket, folder, last or just_before(folder)):
                 # Some servers begin every listing at the first key.
                 yield [one for one in page if one["path"].startswith(inside) and one["path"] > last]
                 last = max(last, page[-1]["path"])
@@ -41,12 +41,19 @@ async def whole_pages(
     raise _unbelievable(bucket, f"its listing of {folder} ends too early")
 
 
-async def _pages(bucket: Bucket, after: str) -> AsyncGenerator[Sequence["ObjectMeta"], None]:
-    """A short page, which is all that most callers need, and then full ones."""
-    if first := await anext(bucket.pages(FORMAT, after, FEW_KEYS), None):
-        yield first
-        async for page in bucket.pages(FORMAT, max(after, first[-1]["path"])):
+async def _pages(bucket: Bucket, folder: str, after: str) -> AsyncGenerator[Sequence["ObjectMeta"], None]:
+    """A short page, which is all that most callers need, and then full ones.
+
+    The own origin pays for each key, so it lists the rest of the folder alone, and then a short page again.
+    """
+    for is_first in (True, False) if bucket.is_own else (False,):
+        if not (short := await anext(bucket.pages(FORMAT, after, FEW_KEYS), None)):
+            return
+        yield short
+        after = max(after, short[-1]["path"])
+        async for page in bucket.pages(folder if is_first else FORMAT, after):
             yield page
+            after = max(after, page[-1]["path"])
 
 
 async def whole_sizes(bucket: Bucket, folder: str, strict: bool = False) -> dict[str, int]:

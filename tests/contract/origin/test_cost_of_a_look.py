@@ -146,3 +146,10 @@ async def test_a_fleet_compares_a_mirrors_suspensions_as_often_as_two_sites_woul
     turns = [{name for name in names if await compares(name, turn * WATCH_EVERY_S)} for turn in range(30)]
     assert all(names[0] in each and len(each) <= 2 for each in turns)
     assert set().union(*turns) == {*names}, "one site may be the only one that reaches the mirror"
+
+
+async def test_a_listing_of_a_middling_folder_runs_on_for_few_keys(crowded, monkeypatch):
+    bucket = crowded.writer().bucket
+    await asyncio.gather(*(bucket.put(f"{layout.CATALOGS}/one/{number}", b"") for number in range(100)))
+    listed = count_listed(monkeypatch)
+    assert len(await whole_sizes(bucket, f"{layout.CATALOGS}/one")) == 100 and len(listed) < 150

@@ -522,17 +522,41 @@ async def a_site_that_is_cut_off_can_use_what_it_has_long_held(w: Absences) -> N
     await w.deploy(w.e, name)
 
 
-async def _bring_a_disk(w: Absences, name: str) -> None:
-    """A machine of `e` comes up with a copy that the site has never fetched."""
+async def _bring_a_disk(w: Absences, *names: str) -> None:
+    """A machine of `e` comes up with copies that the site has never fetched."""
     await asyncio.gather(w.a.add_machine(), w.e.add_machine())
-    await w.a.submit(WarmVersion(name, 1, keep=False))
-    await w._until(lambda: not w.a.state.holders.get(name) and "no copy")
+    for name in names:
+        await w.a.submit(WarmVersion(name, 1, keep=False))
+        await w._until(lambda name=name: not w.a.state.holders.get(name) and "no copy")
     w.network.kill((machine := w.e.machines[0]).process, with_goodbye=True)
     machine.agent.disk = deepcopy(w.a.machines[0].agent.disk)
     machine.boot()
     async with asyncio.timeout(QUIET_S):
         while not w.e.state.holders.get(name):
             await asyncio.sleep(0.01)
+
+
+@story
+async def a_disk_full_of_copies_does_not_flood_a_slow_origin(w: Absences) -> None:
+    async def slowly(ledger: Ledger, number: int, name: str) -> object:
+        under_way.append(name)
+        try:
+            await asyncio.sleep(3.5 * ("/e/" in ledger._folder))
+            seen.append((len({*under_way}), under_way.count(name)))
+            return await mark(ledger, number, name)
+        finally:
+            under_way.remove(name)
+
+    for more in "fgh":
+        await w.fleet.add(more, machines=0)
+    names, mark, under_way, seen = [await w.publish_one() for _ in range(12)], Ledger.mark, [], []
+    wanted = imports.Wanted
+    no_loans = patch.object(imports, "Wanted", lambda name, number, _: wanted(name, number, False))
+    with no_loans, patch.object(Ledger, "mark", slowly):
+        await _bring_a_disk(w, *names)
+        await w._until(lambda: {*names}.difference(w.e.state.import_marks) and "a copy has no mark")
+    # The tries of the turn before may still be running in the peers.
+    assert max(seen)[0] <= 2 * imports.UNAWAITED_AT_ONCE and max(tries for _, tries in seen) <= 4, seen
 
 
 @story

@@ -5,6 +5,7 @@ import logging
 import os
 import re
 import threading
+from contextlib import suppress
 from hmac import compare_digest
 from pathlib import Path
 from typing import Literal
@@ -67,6 +68,10 @@ class TokenFile:
 
     def _current(self) -> Tokens:
         """A thread that finds another one reloading waits, or it would answer from the old tokens."""
+        # Outside the lock, which a thread would otherwise hold while it waits for the interpreter's.
+        with suppress(OSError):
+            if stamp_of(self._path) == self._stamp:
+                return self._tokens
         with self._reloading:
             try:
                 if (stamp := stamp_of(self._path)) != self._stamp:
