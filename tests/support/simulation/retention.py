@@ -156,6 +156,11 @@ class Stream(SharedNames):
     def _backlog(self) -> str | None:
         """A removed site may have any version that was saved before, and their files are spared for it."""
         theirs = {name for site in self.removed for name in self.fleet.sites[site].state.versions}
+        for site in map(self.fleet.sites.get, self.removed):
+            # It notes one that it reads for a site that is cut off, too, and can import that at any time.
+            cluster = site.controllers[0].core.recovery.cluster
+            notes = {layout.saver_key(name, cluster): name for name in site.state.taken}
+            theirs |= {notes[key] for key in notes.keys() & self.store.objects.keys()}
         unpurged = self._unpurged()
         # An earlier rule may have kept fewer, so the last two that remain need not be the last two saved.
         records = [v for site in self._trusted() for v in self.fleet.sites[site].state.versions.values()]
