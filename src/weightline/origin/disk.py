@@ -3,6 +3,7 @@
 import errno
 import filecmp
 import io
+import itertools
 import math
 import os
 import re
@@ -88,8 +89,7 @@ class ObjectFiles:
         for synced in (self._objects, folder, folder.parent):
             sync(synced)
         self._opened = lru_cache(_OPEN_FILES)(lambda path, state: SharedFile(path))
-        self._changes = 0
-        self._synced_changes = 0
+        self._turns, self._synced_turn = itertools.count(1), 0
         self._failed_syncs = 0
         self._scan_at = 0.0
         self._indexing, self._syncing = threading.RLock(), threading.Lock()
@@ -204,14 +204,13 @@ class ObjectFiles:
 
     def _sync(self) -> None:
         """Syncs the folder, unless a sync that began after this change has done so."""
-        with self._indexing:
-            self._changes = mine = self._changes + 1
+        mine = next(self._turns)
         with self._syncing:
-            if self._synced_changes < mine:
-                covered = self._changes
+            if self._synced_turn < mine:
+                covered = next(self._turns)
                 try:
                     sync(self._objects)
                 except OSError:
                     self._failed_syncs += 1
                     raise
-                self._synced_changes = covered
+                self._synced_turn = covered

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -17,6 +17,7 @@ from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.commands import RecordDamage
 from weightline.records.machines import Inventory
 from weightline.records.reasons import Code, Reason
+from weightline.records.sites import Site
 from weightline.records.versions import Damage, Version
 
 FILES = {"a": noise(200_000, "a"), "b/a": noise(200_000, "b")}
@@ -118,3 +119,18 @@ async def test_a_file_is_looked_at_again_once_another_site_withdraws_its_finding
     finally:
         running.cancel()
         await asyncio.wait([running])
+
+
+async def test_a_hundred_sites_audit_no_faster_than_eight(monkeypatch):
+    async def pause_s(sites: int) -> float:
+        cache.state.sites.update({f"s{number}": Site(f"s{number}") for number in range(sites)})
+        await audit._go_round()
+        return sleep.await_args.args[0]
+
+    (cache := SchedulerCache()).write(Version("m:1", manifest("m:1"), 1, 0.0))
+    audit = Audit(
+        SimpleNamespace(state=cache.state), AsyncMock(), AsyncMock(), lambda: True, time.time, {}, None
+    )
+    audit._try = AsyncMock()
+    monkeypatch.setattr("weightline.controller.leader.audit.asyncio", Mock(sleep=(sleep := AsyncMock())))
+    assert 0 < await pause_s(1) == await pause_s(8) == await pause_s(100) * 8 / 100

@@ -19,7 +19,7 @@ from weightline.origin.listing import whole_pages
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
 from weightline.origin.uses import MOST_LOOKS
-from weightline.policy.sites.places import is_guest
+from weightline.policy.sites.places import crowding, is_guest
 from weightline.policy.state import Transition
 from weightline.records.commands import Command, Outcome, RecordDamage
 from weightline.records.machines import Duty, Machine, copy_folder
@@ -406,7 +406,9 @@ class Audit:
                 return
             await self._try(name)
             files = len(self._files(name))
-            await asyncio.sleep(min(MOST_VERSION_PAUSE_S, files * FILE_PAUSE_S))
+            await asyncio.sleep(
+                min(MOST_VERSION_PAUSE_S, files * FILE_PAUSE_S * crowding(self._catalog.state.sites))
+            )
 
     async def _read_the_rest(self) -> None:
         name = await self._to_read.get()

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from bisect import bisect_left
 from collections.abc import AsyncIterator
 from contextlib import suppress
@@ -12,7 +13,7 @@ from weightline.controller.mirrors import Mirrors
 from weightline.origin.bucket import Gone
 from weightline.origin.layout import Kind
 from weightline.origin.mirroring import files_of, sound_copies
-from weightline.policy.sites.places import may_hold
+from weightline.policy.sites.places import crowding, may_hold
 from weightline.records.commands import RecordStores
 from weightline.records.mirrors import ScrubPlace
 from weightline.records.reasons import WeightlineError
@@ -39,8 +40,9 @@ class Scrub:
     async def sample(self) -> None:
         """A store that has been emptied or set back lacks many files, so a few show it."""
         await asyncio.sleep(PAUSE_S)
+        crowd = crowding(self._catalog.state.sites) if self._mirrors.site_in_charge(()) else 1
         names = [name for name in self._upkeep.names() if self._should_be_whole(name)]
-        for name in self._core.sites.home.rng.sample(names, min(SAMPLES, len(names))):
+        for name in self._core.sites.home.rng.sample(names, min(math.ceil(SAMPLES / crowd), len(names))):
             with suppress(Gone, WeightlineError):
                 if await self._lacks_a_file(name) and self._should_be_whole(name):
                     log.warning("a store has lost a file of %s, so all versions are being checked", name)

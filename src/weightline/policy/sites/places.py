@@ -67,3 +67,8 @@ def check_places(terms: Terms, sites: Mapping[str, Site]) -> None:
     if named := known.intersection(terms.guests):
         problem = f"{min(named)} is a trusted site or a region, and --allow-guest takes a guest's name"
         raise WeightlineError(Code.BAD_REQUEST, problem)
+
+
+def crowding(sites: Mapping[str, Site]) -> float:
+    """By how much each site thins its routine looks at the stores, since the others look there too."""
+    return max(1.0, sum(not (each.guest or each.removed) for each in sites.values()) / 8)
