@@ -452,3 +452,13 @@ def test_late_machines_leave_a_gateway_to_other_sites_once_another_holder_can_fe
     world.run(1)
     assert [*world.lacking] == late and not {"m0", None} & {*dict(world.edges())}
     assert world.fanout.burst(world.version.name).spare_slots()["m0"] == world.stripes
+
+
+@pytest.mark.parametrize(("done", "sends"), [(0.4, True), (0.1, False)])
+def test_a_gateway_that_lags_a_little_goes_on_sending_its_own_copy(done, sends) -> None:
+    world = World(1, version_of(2**30))
+    world.gateways = {"m0"}
+    world.add(1, done=done)
+    world.add(3, done=0.6)
+    world.run(2)
+    assert ("m0" in world.fanout.burst(world.version.name).spare_slots()) == sends

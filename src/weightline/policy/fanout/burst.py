@@ -38,6 +38,8 @@ ALWAYS_MENDED, MENDED_SHARE = 1_000, 1 / 8
 USUAL_UPLINK_LINKS = 4.0
 MERGES_FOR_GATEWAYS = 4
 """How often a burst's tiers are merged to free its gateways. Each time, entrances may have to dial again."""
+GATEWAY_LAG_SHARE = 1 / 4
+"""A gateway that lags by less goes on sending its own copy. Relaying another's would halve its own rate."""
 SHARED_PACE = 0.4
 """A slot that also feeds another site need give only this share of the rate at which its stripe enters."""
 TURN_S = 5.0
@@ -186,12 +188,13 @@ class Burst:
         ]
         fittest = min((member.tier.demotion for member in feeders), default=0)
         ahead = min((sum(member.lacking) for member in feeders if member.tier.demotion == fittest), default=0)
+        lags = 2 * self._tier_bytes, max(2 * self._tier_bytes, GATEWAY_LAG_SHARE * self._bytes)
         return Counter(
             {
                 member.peer.name: self.stripes - len(member.children)
                 for member in feeders
                 if member.tier.demotion <= max(fittest, 0)
-                and sum(member.lacking) <= ahead + 2 * self._tier_bytes
+                and sum(member.lacking) <= ahead + lags[member.is_way_out and member.urgent]
             }
         )
 
