@@ -40,6 +40,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [retention](retention.md) | A standing rule for older tags, their order, and last uses | |
 | [bytes-between-sites](bytes-between-sites.md) | Gateways, many connections under one stream, and trees among uneven sites | |
 | [trees-among-sites](trees-among-sites.md) | A hundred sites: the bound, shallow trees, late and uneven sites, rates, and turns at the origin | |
+| [full-disks-among-sites](full-disks-among-sites.md) | Head starts, checks, spares and gateways, traced in bursts among sites | |
 | [paced-crossings](paced-crossings.md) | Links that queue and drop: why gateways and the origin's reader keep to a site's rate | |
 | [holding-back](holding-back.md) | Letting a machine empty for a large replica | Its whole machines, by one-queue |
 | [one-queue](one-queue.md) | Reserving GPUs in turn, booking groups whole, and preemption | |
