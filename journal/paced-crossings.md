@@ -27,8 +27,10 @@ delay line on a TUN device, with round trips of 54 to 300 ms. Each cell is the w
 
 - **A visitor names its stripe's share of its site's configured rate, and the gateway keeps to it.** That protects the queues at both ends. Each packet is charged 120 bytes, so no share of headers has to be guessed.
 - **The origin's reader eases off while its last eight answers were all late.** Its client hides the sockets, so it cannot count packets. A fixed 0.93 would cost a link with large packets 7%.
+  It first took the other stripes' parts for a queue, and ran at 0.94 in the lab. It now allows for those, and runs at about 0.97.
 
-The far runs are now one floor at the link's real rate, 17.2 s, and 3 s of connecting and hops. With full disks and a mirror they took 1.31, and 1.54 when the origin's reader died halfway.
+The far runs are now one floor at the link's real rate, 17.2 s, and 3 s of connecting and hops. With full disks and a mirror they took 1.31, and 1.46 to 1.54 when the origin's reader died halfway.
+After [the later changes](full-disks-among-sites.md), eight such sites with another seed took 1.30 and 1.27, and 1.50 with that death.
 
 ## What lost
 
