@@ -915,6 +915,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [repair_drops_its_file_for_a_missing_link](bugs/repair_drops_its_file_for_a_missing_link.md) | A repair dropped its own file for a link that was not there |
 | [repair_fails_on_damaged_name_record](bugs/repair_fails_on_damaged_name_record.md) | A repair failed on the name's damaged record |
 | [repair_ignores_a_sound_twin](bugs/repair_ignores_a_sound_twin.md) | A repair ignored a sound file with the same bytes on its own disk |
+| [repair_in_another_site_is_unheard](bugs/repair_in_another_site_is_unheard.md) | A site called a version damaged for hours after another site had repaired it |
 | [repair_on_a_full_disk_loses_a_last_file](bugs/repair_on_a_full_disk_loses_a_last_file.md) | A repair on a full disk lost the last bytes of a file |
 | [repaired_version_still_blocks_eviction](bugs/repaired_version_still_blocks_eviction.md) | Starts were refused for 30 s for a loss that had been repaired |
 | [repeated_attach_unloads_every_replica](bugs/repeated_attach_unloads_every_replica.md) | Each repeat of a refused `attach` cost one more replica the old adapter |
@@ -1170,6 +1171,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [stopped_anywhere_start_moves](bugs/stopped_anywhere_start_moves.md) | A start of `anywhere` changed its machine after it was `stopping` |
 | [stopped_downloads_pass_for_whole](bugs/stopped_downloads_pass_for_whole.md) | Some stopped downloads passed for whole models |
 | [stopped_from_pretrained_is_saved](bugs/stopped_from_pretrained_is_saved.md) | A snapshot whose `from_pretrained` was stopped in its weights was saved as a version |
+| [stopped_group_is_called_not_found](bugs/stopped_group_is_called_not_found.md) | A group that was stopped during its adoption said that its server was not found |
 | [stopped_pod_has_no_reason](bugs/stopped_pod_has_no_reason.md) | A Pod's start stayed `stopping` with no reason |
 | [store_keeps_disk_full_without_controllers](bugs/store_keeps_disk_full_without_controllers.md) | An agent that restarted without controllers let its disk fill |
 | [store_reachable_through_a_bind_mount](bugs/store_reachable_through_a_bind_mount.md) | A server reached the store through another mount |

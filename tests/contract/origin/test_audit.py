@@ -134,3 +134,39 @@ async def test_a_hundred_sites_audit_no_faster_than_eight(monkeypatch):
     audit._try = AsyncMock()
     monkeypatch.setattr("weightline.controller.leader.audit.asyncio", Mock(sleep=(sleep := AsyncMock())))
     assert 0 < await pause_s(1) == await pause_s(8) == await pause_s(100) * 8 / 100
+
+
+async def test_another_sites_repair_is_found_while_the_round_is_busy_with_other_versions(monkeypatch):
+    for name in ("POLL_S", "ROUND_PAUSE_S", "FILE_PAUSE_S"):
+        monkeypatch.setattr(f"weightline.controller.leader.audit.{name}", 0.01)
+    cache, saved = SchedulerCache(), manifest("m:1")
+    cache.write(Version("m:1", saved, 1, 0.0))
+    cache.write(Version("other:1", other := manifest("other:1"), 1, 0.0))
+    cache.write(Inventory("m0", 1, 1, ("other:1",), ""))
+    busy = asyncio.Event()
+
+    async def damage_in(files, read, known):
+        if files[0] == other.files[0]:
+            busy.set()
+            await asyncio.Event().wait()
+        return list(lost)
+
+    lost, looks = list[Damage](), AsyncMock(side_effect=damage_in)
+    submit = AsyncMock(side_effect=lambda command: versions.record_damage(cache, command))
+    catalog = SimpleNamespace(state=cache.state, loaded=True, cluster="")
+    examiner = SimpleNamespace(damage_in=looks)
+    audit = Audit(catalog, examiner, submit, lambda: True, time.time, {}, AsyncMock())
+    cache.listen(Version, lambda old, new: audit.catalog_changed([(old, new)]))
+    running = asyncio.create_task(audit.run())
+    try:
+        await until(busy.is_set)
+        lost.append(Damage(saved.files[0].path, "of no other version"))
+        await audit.examine("m:1")
+        before = looks.await_count
+        await until(lambda: looks.await_count > before + 2)
+        assert cache.version("m:1").origin_broken
+        lost.clear()
+        await until(lambda: not cache.version("m:1").origin_broken)
+    finally:
+        running.cancel()
+        await asyncio.wait([running])

@@ -33,7 +33,7 @@ POLL_S = 0.5
 RETRY_S = 5.0
 ROUND_PAUSE_S = 10.0
 FILE_PAUSE_S = 0.5
-"""A file costs two requests, so the audit makes about four a second."""
+"""A file costs two requests, so each round makes about four a second."""
 MOST_VERSION_PAUSE_S = 300.0
 UNCACHED_A_ROUND = 20
 """How many versions with no copy each round examines. They come last, since no machine could rescue them."""
@@ -107,7 +107,9 @@ class Audit:
                 self._follow_up,
                 self._follow_marks,
                 self._heed_agents,
-                self._go_round,
+                lambda: self._go_round(lambda: {*self._cached(), *self._uncached(UNCACHED_A_ROUND)}),
+                # Another site may repair these and tell nobody, and the round of all can take hours.
+                lambda: self._go_round(lambda: self._broken),
                 self._read_the_rest,
             ):
                 tasks.create_task(self._while_leading(step))
@@ -397,9 +399,9 @@ class Audit:
         self._heeded |= {finding for finding in findings if finding[1] not in unread}
         await asyncio.sleep(RETRY_S if unread else POLL_S)
 
-    async def _go_round(self) -> None:
+    async def _go_round(self, versions: Callable[[], Iterable[str]]) -> None:
         await asyncio.sleep(ROUND_PAUSE_S)
-        names = sorted({*self._cached(), *self._broken, *self._uncached(UNCACHED_A_ROUND)})
+        names = sorted(versions())
         # In a random order, so that changes of leader do not keep the last ones from their turn.
         for name in random.sample(names, len(names)):
             if not self._leads():

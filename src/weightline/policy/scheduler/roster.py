@@ -70,7 +70,7 @@ def give_up_unheard(cache: SchedulerCache, name: str) -> None:
 
 
 def give_up(cache: SchedulerCache, member: Start) -> None:
-    message = f"the catalog was restored, and its server was not found on {member.machine}"
+    message = f"the catalog was restored, and no server of it had been heard of on {member.machine}"
     cache.end(member, State.LOST, Reason(Code.MACHINE_RESTARTED, message, ENDED_BEFORE_RESTORE))
 
 
