@@ -954,6 +954,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restore_drops_a_revived_machines_replicas](bugs/restore_drops_a_revived_machines_replicas.md) | After a restore, `endpoints` was empty if the replicas' machine was dead in the backup |
 | [restore_drops_kept_copies](bugs/restore_drops_kept_copies.md) | A restore dropped `warm --keep` |
 | [restore_finishes_an_import_of_a_retired_version](bugs/restore_finishes_an_import_of_a_retired_version.md) | A restore finished the import of a retired version |
+| [restore_forgets_a_late_import](bugs/restore_forgets_a_late_import.md) | A restored site never imported a version that its adopted deployment served |
 | [restore_forgets_which_certificate_to_refuse](bugs/restore_forgets_which_certificate_to_refuse.md) | After a restore, etcd accepted a replaced controller's certificate |
 | [restore_hides_the_cause_of_a_loss](bugs/restore_hides_the_cause_of_a_loss.md) | The fault suite missed an operator's word when a restore followed |
 | [restore_ignores_what_a_mirror_knows](bugs/restore_ignores_what_a_mirror_knows.md) | A restore on an emptied origin ignored what the mirror knew |

@@ -275,6 +275,7 @@ class Core:
                 tasks.create_task(work())
             tasks.create_task(self._feeding.run())
             tasks.create_task(self.names.quorum.run())
+            tasks.create_task(self.names.keep_importing_adopted())
             tasks.create_task(self.imports.run())
             tasks.create_task(self.imports.keep_pulsing())
             tasks.create_task(self.retainer.run(self._leads))

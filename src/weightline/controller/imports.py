@@ -274,6 +274,7 @@ class Imports:
         core, catalog, state, stores = self._core, self._core.catalog, self._state, self._core.origin.every
         await core.barrier()
         await core.await_fleet()  # A restored catalog learns what runs only from its machines.
+        await core.names.import_adopted()
         seat, scope, generation, present = self.seat, self.scope, catalog.generation, round_of(state)
         others = {
             name: Ledger(core.origin, seat_of(state.sites[name])) for name in nearest_trusted(self._sites)

@@ -12,6 +12,7 @@ from weightline.common.waiting import within
 from weightline.origin.layout import Claim
 from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
+from weightline.policy.needs import in_use
 from weightline.policy.retention import latest_save
 from weightline.policy.sites.places import may_hold
 from weightline.records import commands
@@ -175,6 +176,26 @@ class SharedNames:
             except Exception:  # Nothing that the origin answers may stop the controller.
                 self._unnoted.put_nowait(claim)
                 await asyncio.sleep(RETRY_S)
+
+    async def import_adopted(self) -> None:
+        """A restore misses an import of which the origin had no note, while machines bring back its users."""
+        if self._catalog.has_lost_writes and self.are_shared:
+            state = self._catalog.state
+            named = (name for each in state.deployments.values() for name in each.needed_versions)
+            needed = {
+                *in_use(state),
+                *map(version_of, named),
+                *(a.version for a in state.attachments.values()),
+            }
+            await self.make_usable(sorted(needed - state.versions.keys()))
+
+    async def keep_importing_adopted(self) -> None:
+        """An adoption tries only once, and a machine may return at any time."""
+        while True:
+            await asyncio.sleep(RETRY_S)
+            if self._sites.home.leads and not self._catalog.recovering:
+                with suppress(WeightlineError):
+                    await self.import_adopted()
 
     async def prepare(self, command: commands.Command) -> None:
         match command:

@@ -185,6 +185,26 @@ async def _borrow(w: Absences) -> str:
 
 
 @story
+async def a_restore_imports_again_what_an_adopted_deployment_serves(w: Absences) -> None:
+    await w.e.add_machine()
+    await asyncio.sleep(QUIET_S)
+    name, backup = await w.publish_one(), await w.e.back_up()
+    w.cut_from_stores(w.e)
+    await w.scale(w.e, name)
+    await asyncio.sleep(10)
+    assert w.e.state.starts
+    w.e.lose_disks(w.e.controllers)
+    await asyncio.sleep(1)
+    await w.e.restore(backup)
+    await asyncio.sleep(12)
+    w.fleet.heal()
+    await asyncio.sleep(40)
+    assert w.e.state.deployments and name in w.e.state.versions
+    await w.away(w.e)
+    await w.stays(name, "site e has imported it")
+
+
+@story
 async def a_site_with_no_store_borrows_a_mark(w: Absences) -> None:
     await w.stays(await _borrow(w))
     await w.goes(await w.publish_one())
