@@ -1,10 +1,10 @@
 """Sites retire and purge while others are away, and the simulation notices a wrong protocol."""
 
 import subprocess
-import sys
 
 import pytest
 
+from tests.support.simulation import apart
 from tests.support.simulation.absence_stories import OPEN, STORIES
 from tests.support.simulation.running import run
 
@@ -36,9 +36,7 @@ def test_the_judge_notices_a_purger_that_only_reads_the_marks():
 
 
 def tell(story: str) -> subprocess.CompletedProcess[str]:
-    """In a process of its own, since killed nodes leave suspended coroutines behind."""
-    program = f"from tests.support.simulation.absence_stories import tell; tell({story!r})"
-    return subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    return apart.tell("absence_stories", story)
 
 
 @pytest.mark.parametrize("story", STORIES)
