@@ -650,6 +650,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [late_machine_passes_a_quota](bugs/late_machine_passes_a_quota.md) | A machine that returned from the dead after a restore took a team over its quota |
 | [late_member_is_listed_without_the_adapter](bugs/late_member_is_listed_without_the_adapter.md) | A group was listed with an adapter that a late member never got |
 | [late_namesake_gets_the_deleted_ones_adapter](bugs/late_namesake_gets_the_deleted_ones_adapter.md) | A deployment whose machine reported late loaded its deleted namesake's adapter |
+| [late_news_of_a_forgotten_machine_is_kept](bugs/late_news_of_a_forgotten_machine_is_kept.md) | A controller kept the last report of a forgotten machine for good |
 | [late_origin_brings_no_cordons](bugs/late_origin_brings_no_cordons.md) | A restore while the origin was away lost the cordons, and cut a deleted deployment's drain short |
 | [late_spare_replaces_a_sites_entrance](bugs/late_spare_replaces_a_sites_entrance.md) | A late spare replaced its site's entrance |
 | [late_watch_reloads_again_and_again](bugs/late_watch_reloads_again_and_again.md) | After a restore, a controller loaded the catalog again and again |

@@ -75,6 +75,8 @@ from weightline.sites.witnesses import Witnesses
 
 Subscriber = Callable[[list[Transition], list[Start], int], None]
 
+LATE_NEWS_S = 10.0
+
 log = logging.getLogger(__name__)
 
 
@@ -436,6 +438,11 @@ class Core:
             self.audit.recall_marks()
         self._generation, self._loaded_s = self.catalog.generation, self._clock.awake_s
 
+    def _drop_late_news(self, machine: str) -> None:
+        """Another controller may have relayed a machine's last words after this one had forgotten it."""
+        if machine not in self.catalog.state.machines and not self.telemetry.homes(machine):
+            self.telemetry.forget(machine)
+
     def _catalog_changed(self, transitions: list[Transition]) -> None:
         if self.catalog.generation != self._generation:
             self._begin_generation()
@@ -451,6 +458,7 @@ class Core:
                 self.telemetry.expect(new.name, self._clock.listening_s)
             elif isinstance(old, Machine):
                 self.telemetry.forget(old.name)
+                asyncio.get_running_loop().call_later(LATE_NEWS_S, self._drop_late_news, old.name)
         self._submitter.catalog_changed()
         others = [pair for pair in transitions if type(pair[0] or pair[1]) is not Start]
         self.recovery.catalog_changed(others)

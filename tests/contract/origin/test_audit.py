@@ -124,7 +124,7 @@ async def test_a_file_is_looked_at_again_once_another_site_withdraws_its_finding
 async def test_a_hundred_sites_audit_no_faster_than_eight(monkeypatch):
     async def pause_s(sites: int) -> float:
         cache.state.sites.update({f"s{number}": Site(f"s{number}") for number in range(sites)})
-        await audit._go_round()
+        await audit._go_round(lambda: ["m:1"])
         return sleep.await_args.args[0]
 
     (cache := SchedulerCache()).write(Version("m:1", manifest("m:1"), 1, 0.0))

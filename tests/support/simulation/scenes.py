@@ -139,6 +139,22 @@ async def a_controller_that_wakes_revives_no_machine(stage: Stage) -> None:
 
 
 @scene
+async def a_report_that_arrives_after_its_machine_was_forgotten_is_not_kept(stage: Stage) -> None:
+    _, follower, _ = stage.cast()
+    await stage._insist(commands.StopStarts(tuple(stage.state.starts_on["m0"])))
+    await stage._until("it stops", lambda: not stage.state.starts_on["m0"])
+    stage.network.kill(stage.machines[0].process, with_goodbye=True)
+    await asyncio.sleep(3)
+    telemetry = follower.core.telemetry
+    late = telemetry.reports["m0"]
+    await stage._insist(commands.ForgetMachines(("m0",)))
+    await stage._until("it is forgotten", lambda: "m0" not in telemetry.reports)
+    telemetry.hear(late, follower.core.monotonic())
+    await asyncio.sleep(15)
+    assert telemetry.reports.keys() == stage.state.machines.keys()
+
+
+@scene
 async def a_forget_that_was_never_committed_holds_up_no_start(stage: Stage) -> None:
     leader, *followers = stage.cast()
     await stage._insist(commands.StopStarts(tuple(stage.state.starts_on["m0"])))
