@@ -865,6 +865,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [read_only_home_keeps_the_agent_down](bugs/read_only_home_keeps_the_agent_down.md) | An agent could not restart on a read-only disk |
 | [read_only_store_is_not_served](bugs/read_only_store_is_not_served.md) | Weightline's own origin did not serve a disk that had turned read-only |
 | [reason_flaps_while_the_origin_is_away](bugs/reason_flaps_while_the_origin_is_away.md) | While the origin was away, a start's reason kept turning into a wait for a peer |
+| [reason_for_a_stop_dies_with_the_agent](bugs/reason_for_a_stop_dies_with_the_agent.md) | An agent that died before it could report a stop took the reason with it |
 | [reason_quotes_the_harmless_line](bugs/reason_quotes_the_harmless_line.md) | A failure's reason quoted the harmless line |
 | [reasons_name_another_teams_start](bugs/reasons_name_another_teams_start.md) | A team was shown the id of another's start, and the name of another's base |
 | [reboot_deletes_pods_on_a_version_in_memory](bugs/reboot_deletes_pods_on_a_version_in_memory.md) | A reboot got Pods on a version in memory deleted as damaged |

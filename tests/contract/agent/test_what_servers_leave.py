@@ -19,8 +19,9 @@ from weightline.agent.launcher.caches import Caches
 from weightline.agent.launcher.keeper_record import LaunchSpec
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk
-from weightline.policy.agent.events import ServerExited, ServerLaunched
+from weightline.policy.agent.events import Booted, ServerExited, ServerLaunched, ServerReady
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.starts import Start, StartSpec, State
 
 NOBODY = 65534
 needs_root = pytest.mark.skipif(not can_mount(), reason="it needs root")
@@ -244,6 +245,26 @@ async def test_the_reason_for_a_stop_outlasts_the_agent(home, ends_unseen):
         assert (await until(lambda: [e for e in agent.events if getattr(e, "fatal", 0)]))[
             0
         ].reason.message == "it took too long"
+
+
+@pytest.mark.parametrize("runs_again", [False, True])
+async def test_the_reason_for_a_stop_outlasts_an_agent_that_saw_the_server_end(home, runs_again):
+    """No controller may have heard of it by then. It says nothing of a later run of the same start."""
+    runtimes = {"r": {"command": ["sh", "-c", "echo ready; exec sleep 600"], "ready": {"stdout": "ready"}}}
+    unhealthy = Reason(Code.NOT_READY, "its health checks failed", "unhealthy")
+    async with launcher(home, runtimes) as agent:
+        agent.servers.stop(start := await agent.run("r"), unhealthy)
+        await agent.next(start, ServerExited)
+        await until(lambda: start not in agent.servers.logs._live)
+        if runs_again:
+            agent.events.clear()
+            agent.prepare(Start(start, StartSpec("m:1", 0, "r"), State.RUNNING, 0.0))
+            await agent.next(start, ServerReady)
+            await agent.stop(start)
+            await until(lambda: start not in agent.servers.logs._live)
+    async with launcher(home, runtimes) as agent:
+        (booted,) = await until(lambda: [event for event in agent.events if isinstance(event, Booted)])
+        assert (booted.adopted, booted.ended) == ((), {} if runs_again else {start: unhealthy})
 
 
 async def test_a_keepers_record_is_never_empty_between_its_pin_and_its_launch(home, monkeypatch):

@@ -31,6 +31,7 @@ from weightline.agent.launcher.keeper_record import (
     LOG,
     OLDER_LOG,
     PIN_BOOK,
+    REASON,
     Call,
     Exposure,
     Key,
@@ -472,8 +473,9 @@ def _delete(paths: list[str]) -> None:
 def _unmark_exit(files: str) -> None:
     """How an earlier run of this start ended says nothing of how this one does."""
     folder, _, name = files.rpartition("/")
+    prefixes = name + EXIT, name + REASON
     try:
-        markers = [f"{folder}/{each}" for each in os.listdir(folder) if each.startswith(name + EXIT)]
+        markers = [f"{folder}/{each}" for each in os.listdir(folder) if each.startswith(prefixes)]
     except OSError:
         return
     if markers:

@@ -18,6 +18,8 @@ if TYPE_CHECKING:
 
 LOG, OLDER_LOG, EXIT = ".log", ".older", ".exit="
 """Suffixes of a start's files. The exit marker is empty and so takes no block: the status ends its name."""
+REASON = ".reason"
+"""The suffix of the file in which an agent leaves the note `stop_reason` before the keeper exits."""
 PIN_BOOK = b"pins"
 """The record of a keeper whose notes are a `PinBook`."""
 CANNOT_LAUNCH = 127

@@ -6,8 +6,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec import DecodeError, json
+
 from weightline.agent.launcher.exit_reasons import OUTPUT_BYTES, exit_reason
-from weightline.agent.launcher.keeper_record import EXIT, LOG, OLDER_LOG
+from weightline.agent.launcher.keeper_record import EXIT, LOG, OLDER_LOG, REASON
 from weightline.agent.trees import allocation_unit
 from weightline.common.threads import in_thread
 from weightline.policy.footprint import BLOCK_BYTES, in_blocks
@@ -67,6 +69,22 @@ class ServerLogs:
         self._trim()
         return share
 
+    async def keep_reason(self, start_id: str, reason: bytes) -> None:
+        """Leaves later agents the reason for a live server's stop, unless the budget or the disk is full."""
+        cost = in_blocks(len(reason), self._unit)
+        if sum(self._live.values()) + cost > self._budget_bytes:
+            return
+        self._live[start_id] += cost
+        self._trim()
+        stale = self.stale_files.copy()
+
+        def write() -> None:
+            _delete(stale)
+            with suppress(OSError):
+                Path(self.files(start_id) + REASON).write_bytes(reason)
+
+        await in_thread("logs", write)
+
     async def retire(self, start_id: str) -> None:
         """Counts the log of a server whose keeper has exited among the ended ones."""
         stale = self.stale_files.copy()
@@ -83,6 +101,8 @@ class ServerLogs:
         return await in_thread("logs", self._tail, start_id, max_bytes)
 
     def _marked_exit(self, start_id: str, paths: list[str]) -> Reason | None:
+        with suppress(OSError, DecodeError, UnicodeDecodeError):
+            return json.decode(Path(self.files(start_id) + REASON).read_bytes(), type=Reason)
         for path in paths:
             if path.startswith(prefix := self.files(start_id) + EXIT):
                 return exit_reason(int(path.removeprefix(prefix)), self._tail(start_id, OUTPUT_BYTES))

@@ -529,6 +529,9 @@ class Servers:
                 self._emit(events.PrestartEnded(start_id, reason))
             else:
                 self._emit(events.ServerExited(start_id, reason))
+                if keeper.notes.stop_reason:
+                    # The notes go with the keeper, and this agent may die before a controller hears it.
+                    await self.logs.keep_reason(start_id, keeper.notes.stop_reason)
             await keeper.close()
             await self.logs.retire(start_id)
             tidied.set()
