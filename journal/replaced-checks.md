@@ -11,6 +11,21 @@
 | `publisher_deletes_another_teams_files` | It finds the files by a listing, which [a team's pass no longer gets](what-a-pass-may-read.md) | Those that [its entry](bugs/publisher_deletes_another_teams_files.md) names |
 | `token_of_a_fast_clock_outlasts_its_revocation` | It revokes a token in a site that is cut off from the origin, which takes effect but is now answered with 503. A copy that accepts that answer passed once | The one that [its entry](bugs/token_of_a_fast_clock_outlasts_its_revocation.md) names |
 
+## The older scripts on 0.9.0
+
+Each script that had shown a bug of an earlier release ran once, on 7cbd4946 or d89c3710 and on a busy host. Their controls did not run. Of 476, 449 passed unchanged. Those that could not start a thread while the host had run out of them ran again. The table above covers 14 of the other 27, and the adapted copies that it names passed again. These are the other 13. A model that had not adapted them read each copy that ran, but for that of `token_of_a_fast_clock_outlasts_its_revocation`.
+
+| Script | What changed | Replacement |
+|---|---|---|
+| `damaged_copy_returns_after_restart`, `relisted_damage_costs_the_sound_copy` | A server on a damaged copy is now stopped | Copies whose starts say `keep_if_damaged` passed |
+| `rotten_record_loses_a_version_at_a_restore` | It expects one folder at the origin, which now has two | A copy with `--mirror none` passed |
+| `interrupted_save_blocks_purge` | The daily sweep, and no longer a purge, deletes what an interrupted publish left | A copy that lets midnight pass saw the files go. **It is weaker:** the space comes back up to a day later |
+| `forced_purge_deletes_an_absent_sites_file`, `takeover_locks_other_sites_out` | See their entries in `bugs/` | A copy with the sites swapped passed, as did one that follows today's runbook |
+| `drain_never_ends_beside_a_holder_in_memory` | It wants the whole file on the disk, where a base and a delta suffice. It says the same of 0.8.0 | A copy that reboots the machine and starts the version passed |
+| `kept_release_is_lost_at_a_reboot` | An idle release is now evicted with its base, so its set-up fails | `test_a_release_that_no_disk_has_room_for_cannot_be_kept` |
+| `relaunch_waits_for_a_whole_read` | [No agent can meet it](bugs/relaunch_waits_for_a_whole_read.md) | The test that its entry names |
+| `old_agent_cannot_assemble_parts`, `old_agent_drops_a_starts_team`, `old_client_cannot_back_up`, `priority_on_old_agents_ends_replacement` | They run programs of releases before 0.8.0, which are no longer supported | `test_nodes_of_an_earlier_release_are_refused_by_name` |
+
 ## Tests of the catalog and the scheduler that changed in 0.9.0
 
 A model that wrote none of these changes checked each against its promise.
