@@ -156,3 +156,5 @@ A model that wrote none of these changes checked each one. Changes that only add
 | `test_steps_are_put_off_for_longer_only_while_nothing_but_a_line_waits` | It was deleted | It went with the longer rest that it tested, which no promise needs |
 | `test_departures`, on the list of other versions | It waits for any listing, and tells the list of a purge as the catalog would | It holds. The answers that it asserts are the same |
 | The simulation of ageing | A site's set of unlisted purged names may grow | It is looser by one name for each purged version, as for the other lists of such names. A cluster that is no site is no longer checked for that growth |
+| The simulation of rules | A version's files may stay if a removed site has left its note at the claim | It is looser, but only in what may stay. That site can still import the version, so its files must be spared |
+| The stories' processes | They end without finalising | It holds. A story that fails raises before that, and its process still exits with an error |
