@@ -2,8 +2,8 @@
 
 ## The problem
 A model that enrolled and forgot 36,500 machines, which is a year of a site of 2,000, found that a retirement took 4.4 s instead of 0.2 s, and that a new
-agent was sent 5.5 MB. Its made-up credentials were twice as long as real ones, for which that comes to 3.2 MB. Such credentials are not packed, so
-that script still shows 5.5 MB. Each change made every controller download, merge and upload its whole list of lasting facts. Forgotten enrolments stayed for ever.
+agent was sent 5.5 MB. Its made-up credentials were twice as long as real ones, for which that comes to 3.2 MB. They are packed too, so
+that script now shows 1.26 MB, of which they alone take 1.17. Each change made every controller download, merge and upload its whole list of lasting facts. Forgotten enrolments stayed for ever.
 
 ## Shorter certificates, or shorter lists
 The plan was to let certificates and tokens for the origin last a month, so that agents need only recent revocations.
@@ -35,10 +35,22 @@ Each controller listed all of the origin's revocations every minute, and the lea
 then writes a mark that is named for it. An origin that was put back lacks that mark or one of the revocations since, so it looks only for those. A look for
 the latest by its time was [not enough](bugs/put_back_origin_keeps_a_revoked_token.md).
 
-With 36,500 forgotten machines a retirement now takes 15 ms, beside 22 ms in the same cluster when it was new. With 115,000 purged versions too it takes
-91 ms. That was not profiled, but each retirement copies and compares the set of retired names, each publish goes through all tags of its name for the
-latest, and each purge has `OtherVersions` note all purged names again. A run that showed 1.6 idle cores was a false alarm: the controllers were still
+With 36,500 forgotten machines a retirement now takes 15 ms, beside 22 ms in the same cluster when it was new. With 115,000 purged versions too it took
+91 ms, which the next section explains. A run that showed 1.6 idle cores was a false alarm: the controllers were still
 looking up the files of the purges that had been loaded at once.
+
+## Purged names
+A profile after a year showed three scans. The figures are medians of seven calls, from one run each on four cores of a loaded host. The changes were timed only together,
+but each belongs to another call.
+
+| Call | Scan | Now | Before, new and old | After, new and old |
+|---|---|---|---|---|
+| `publish` | All tags of the name, for the latest | The image keeps that place once it has been asked | 59, 313 ms | 61, 67 ms |
+| `retire` | Three comparisons of whole lists | A list that has grown remembers its base, so only the additions are compared | 29, 131 ms | 33, 52 ms |
+| `purge` | `OtherVersions` listed, hashed and noted all purged names | It keeps those since its last listing, and hashes only versions that may have a hold | 94, 500 ms | 99, 119 ms |
+
+A retirement still copies the set, and every 16,384 names it gets a new base, after which comparisons are slow until the list is next written whole. A persistent set would end both,
+but every encoder of the list would have to know it. Asking for a name's latest tag still sorts all its tags.
 
 ## What else grew
 `tests/support/simulation/ageing.py` replaces a machine, rolls out a release and attaches an adapter in each round, and counts every collection that it can
