@@ -14,6 +14,7 @@ from weightline.controller.api import saving, stops
 from weightline.origin.layout import version_key
 from weightline.origin.store import Origin
 from weightline.policy.scheduler.scheduler import STOP_SLICE
+from weightline.policy.state import CatalogState
 from weightline.records.commands import Outcome
 from weightline.records.keys import timed
 from weightline.records.reasons import Code, WeightlineError
@@ -88,8 +89,7 @@ async def test_a_save_that_may_yet_claim_its_name_is_not_reported_as_given_up(ht
 
 async def test_a_refusal_after_the_claim_leaves_the_outcome_unknown(monkeypatch):
     monkeypatch.setattr(saving, "_refuse_as_the_leader_would", AsyncMock())
-    api = AsyncMock(**{"state.sites": {}, "core.now": float})
-    api.state.tags = {}
+    api = AsyncMock(state=CatalogState(), **{"core.now": float})
     api.core.names.is_taken_by_another = lambda _: False
     api.core.lost_names.had_other_bytes.return_value = False
     api.core.witnesses.objection_to.return_value = None
