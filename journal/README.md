@@ -1109,6 +1109,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [small_twin_ties_down_another_copy](bugs/small_twin_ties_down_another_copy.md) | A release in memory leased any older copy that had the same small file |
 | [small_deployment_never_rolls_back](bugs/small_deployment_never_rolls_back.md) | A small deployment was never rolled back |
 | [small_part_takes_the_large_parts_machine](bugs/small_part_takes_the_large_parts_machine.md) | A group that fits was refused with `no_disk_space` |
+| [sole_controller_misses_a_promotion](bugs/sole_controller_misses_a_promotion.md) | Open: a site's only controller that is down during a promotion stays closed |
 | [sole_controller_opens_on_an_old_folder](bugs/sole_controller_opens_on_an_old_folder.md) | A sole controller took writes on a folder from before its cluster grew |
 | [sound_adapter_fails_in_step_with_a_bad_one](bugs/sound_adapter_fails_in_step_with_a_bad_one.md) | A sound adapter failed for ever in step with a bad one |
 | [sound_copy_holds_up_a_rescue](bugs/sound_copy_holds_up_a_rescue.md) | A spot drain copied a sound version first, and lost the one that the origin had lost |
