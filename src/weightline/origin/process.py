@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import sys
 import threading
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
@@ -27,6 +28,8 @@ log = logging.getLogger(__name__)
 
 
 def run(config: OriginConfig, kind: type[StandIn] = StandIn) -> None:
+    # Each thread that waits for the interpreter lock wakes this often, and a thousand would fill the cores.
+    sys.setswitchinterval(0.05)
     run_until_stopped("origin", lambda: _run(config, kind))
 
 
