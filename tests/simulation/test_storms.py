@@ -23,14 +23,19 @@ def test_the_simulation_notices(invariant):
 
 
 def test_a_replica_on_a_rotten_copy_is_judged_until_its_agent_finds_the_rot():
-    """In this seed every replica has such a copy."""
+    """Every replica's copy rots just before the last cut, so that this rests on no seed's schedule."""
     stop_in_the_cut = """
 from tests.support.simulation.storms import StormWorld
-cut_off = StormWorld._cut_off
+cut_off, replicas = StormWorld._cut_off, StormWorld._replicas_by_server
+def rot_first(self):
+    for machine in self.machines:
+        machine.agent.corrupt("a1", silently=True)
+    assert all(server.has_wrong_bytes for server in self._servers().values())
+    return replicas(self)
 async def cut_and_stop(self, machines):
     for server in (each for machine in machines for each in machine.agent.servers.values()):
         server.ready &= not server.has_wrong_bytes
     await cut_off(self, machines)
-StormWorld._cut_off = cut_and_stop
+StormWorld._cut_off, StormWorld._replicas_by_server = cut_and_stop, rot_first
 """
     assert "fewer replicas serve" in run("--storms", "--first", 12, "--seeds", 1, before=stop_in_the_cut)[1]
