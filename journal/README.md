@@ -249,6 +249,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [any_purge_deletes_another_sites_repaired_version](bugs/any_purge_deletes_another_sites_repaired_version.md) | Any purge deleted the files of another site's repaired version |
 | [anywhere_burst_is_refused_beside_idle_sites](bugs/anywhere_burst_is_refused_beside_idle_sites.md) | A burst with `anywhere` was refused while other sites were idle |
 | [anywhere_does_not_preempt_beside_another_request](bugs/anywhere_does_not_preempt_beside_another_request.md) | A high priority was refused if another request was on its way to the same site |
+| [anywhere_during_a_restore_gets_500](bugs/anywhere_during_a_restore_gets_500.md) | A start with `anywhere` that spanned a restore got 500 |
 | [anywhere_events_skip_a_state](bugs/anywhere_events_skip_a_state.md) | The events of a start of `anywhere` skipped `placed` |
 | [anywhere_is_refused_while_a_site_imports](bugs/anywhere_is_refused_while_a_site_imports.md) | `anywhere` called a well site unreachable while that imported the version |
 | [anywhere_key_conflicts_once_named](bugs/anywhere_key_conflicts_once_named.md) | A retry with `anywhere` got 409 once the cluster had a name |
@@ -1218,6 +1219,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [trial_sets_a_healthy_machine_aside](bugs/trial_sets_a_healthy_machine_aside.md) | A trial could set a healthy machine aside |
 | [trickle_near_the_end_holds_a_fetch](bugs/trickle_near_the_end_holds_a_fetch.md) | A peer that trickled just before the end held a fetch for two minutes |
 | [truncated_listing_is_saved](bugs/truncated_listing_is_saved.md) | Only the first page of a source bucket was saved |
+| [trusted_adapter_stays_on_trial](bugs/trusted_adapter_stays_on_trial.md) | A trusted adapter stayed on trial for good |
 | [trying_an_adapter_on_one_replica_unloads_all](bugs/trying_an_adapter_on_one_replica_unloads_all.md) | A refused try with `--replicas 1` left the name on no replica |
 | [turned_link_kills_the_server](bugs/turned_link_kills_the_server.md) | A hidden link that was deleted and made again could get a root server killed |
 | [tutorial_runtime_refuses_a_stable_name](bugs/tutorial_runtime_refuses_a_stable_name.md) | The tutorial's runtime refused a stable name for its model |

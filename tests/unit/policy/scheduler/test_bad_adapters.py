@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.support.policy import attaching
 from tests.support.policy.attaching import CHAT, AttachingFleet
 from weightline.policy.agent.restarts import DOWN
 from weightline.policy.scheduler.attachments.trials import TRIAL_S
@@ -178,3 +179,23 @@ def test_one_whose_hook_met_a_server_that_another_had_ended_is_next_tried_alone(
         fleet.attach(alias, "a:1")
     fleet.run(3 * TRIAL_S)
     assert fleet.catalog.attachments[CHAT.attachment("sound")].trusted
+
+
+def test_a_trusted_one_whose_hook_fails_beside_a_suspect_is_cleared_by_its_trial(monkeypatch) -> None:
+    """Otherwise it would stay on trial for good, and no other suspect could be tried on its replica."""
+    monkeypatch.setattr(attaching, "REFUSAL", Reason(Code.SERVER_EXITED, "it exited", HOOK_FAILED))
+    fleet = trusting(1, None, ("good",))
+    for alias in ("new", "newer"):
+        fleet.attach(alias, "a:1")
+    fleet.run(3)
+    (first,) = fleet.routed("new")
+    fleet.refuses = lambda _, wanted: wanted.name == "good"
+    crash(fleet, first)
+    while not fleet.catalog.attachments[CHAT.attachment("good")].kills:
+        fleet.run(0.5)
+        assert len(fleet.ended) < 5
+    fleet.refuses = lambda *_: False
+    assert fleet.catalog.attachments[CHAT.attachment("good")].company
+    fleet.run(4 * TRIAL_S)
+    assert not any(each.is_suspect(fleet.now) for each in fleet.catalog.attachments.values())
+    assert fleet.routed("good") and fleet.routed("new")

@@ -72,7 +72,9 @@ class Offers:
             (each for each in trips if each is not None), default=0.0
         ):
             return offers
-        version, free_gpus = self._core.catalog.state.versions[spec.version], {}
+        if (version := self._core.catalog.state.versions.get(spec.version)) is None:
+            raise WeightlineError.of(STILL_RECOVERING)
+        free_gpus = {}
         for site in others:
             summary = self._sites.summary(site, CAPACITY) if self._sites.is_reachable(site) else None
             free_gpus[site] = summary.free_gpus if summary else 0

@@ -124,7 +124,7 @@ class Trials:
         self.convict(binding, why)
         others = (x for x in self._state.bindings_on[binding.start].values() if x.name != binding.name)
         if (known := self.attachment_of(binding)) and any(map(self._is_suspect, others)):
-            self._cache.write(replace(known, company=1))
+            self._cache.write(replace(known, company=1, trusted=False))
 
     def attachment_of(self, binding: Binding) -> Attachment | None:
         known = self._state.attachments.get(binding.attachment)
