@@ -152,10 +152,24 @@ A model that wrote none of these changes checked each one. Changes that only add
 | The tests in `test_bad_gpus` that expect nothing to be set aside | Nothing, but one model's failures can no longer set a GPU aside | **They had become looser.** Without `_is_proven`, 1 failed where 12 had, and without `LEAST_ODDS` or `_setup` none did. They now also require that no GPU is named, and 13, 1 and 1 fail. The checker made this change |
 | The tests in `test_bad_gpus` that expect a GPU to be set aside | Two models take turns. Under one deployment the GPU is only named | They follow the new rule, which does less for a fleet with one model. In 400 s a deployment that filled its fleet lost 71 servers on that GPU, where it had lost 3 |
 | The fault suites of reloads and standbys | They share their command line | They are the same, with the same defaults and judges |
-| The judge of storms, while the catalog is away | Each replica on sound bytes must have a server again, where the count had to be the same | The old check failed seeds 7004 and 8006, in which a copy had rotted. No server may be launched on that, as `test_none_runs_on_a_copy_that_was_damaged_since` requires. The checker made this change, so it is not yet checked by another |
+| The judge of storms, while the catalog is away | Each replica on sound bytes must have a server again, where the count had to be the same | The old check failed seeds 7004 and 8006, in which a copy had rotted. No server may be launched on that, as `test_none_runs_on_a_copy_that_was_damaged_since` requires. The checker made this change, and the next section has another's verdict |
 | `test_steps_are_put_off_for_longer_only_while_nothing_but_a_line_waits` | It was deleted | It went with the longer rest that it tested, which no promise needs |
 | `test_departures`, on the list of other versions | It waits for any listing, and tells the list of a purge as the catalog would | It holds. The answers that it asserts are the same |
 | The simulation of ageing | A site's set of unlisted purged names may grow | It is looser by one name for each purged version, as for the other lists of such names. A cluster that is no site is no longer checked for that growth |
 | The simulation of rules | A version's files may stay if a removed site has left its note at the claim | It is looser, but only in what may stay. That site can still import the version, so its files must be spared |
 | The stories' processes | They end without finalising | It holds. A story that fails raises before that, and its process still exits with an error |
-| `test_a_replica_on_a_rotten_copy_is_judged_until_its_agent_finds_the_rot` | It rots the copies itself, with the same seed and assertion | It had relied on that seed's rot, which a later change of the schedule took away. It still fails with the old excuse. The checker made this change, so it is not yet checked by another |
+| `test_a_replica_on_a_rotten_copy_is_judged_until_its_agent_finds_the_rot` | It rots the copies itself, with the same seed and assertion | It had relied on that seed's rot, which a later change of the schedule took away. It still fails with the old excuse. The checker made this change, and the next section has another's verdict |
+
+## A second check of the last changes
+
+A further model, which wrote none of these four changes, read each against its promise and broke what it judges.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The judge of storms, while the catalog is away | Each replica on sound bytes must have a server again, and there may be no more than before | It is right. For sound replicas it is stricter, since it now goes by name. It is looser for a replica on a rotten copy, and must be, since the old check demanded a launch that the first promise forbids. With no restarts allowed, it fails three of four seeds |
+| `test_a_replica_on_a_rotten_copy_is_judged_until_its_agent_finds_the_rot` | It rots the copies itself | It still fails if rotten replicas are excused from the start. **But it also passed with its breakage taken out,** since the judge then raises the same error 25 s later, as the next paragraph explains. The error must now come within a second. This checker added that condition |
+| `test_a_refusal_after_the_claim_leaves_the_outcome_unknown` | It has an empty `CatalogState` instead of a mock | It holds. The path and both assertions are the same |
+| The stories' processes | They leave by `os._exit(0)` once the story has returned | It holds. `play` raises every failure before that, and the story's folder is removed first. A story that raises still exits with 1 and its traceback. Only errors during finalisation are lost, and those never set the status, except by a crash |
+
+The judge of storms is too strict in one case. If a cut heals and an agent finds rot under a `lost` replica before that is adopted, it rightly stops the server. The referee counts the server as one that was
+told to stop, so the judge does not excuse it. That can raise a false alarm on a new seed, but hides no fault, so it was left alone.

@@ -25,9 +25,13 @@ def test_the_simulation_notices(invariant):
 def test_a_replica_on_a_rotten_copy_is_judged_until_its_agent_finds_the_rot():
     """Every replica's copy rots just before the last cut, so that this rests on no seed's schedule."""
     stop_in_the_cut = """
+import asyncio
 from tests.support.simulation.storms import StormWorld
 cut_off, replicas = StormWorld._cut_off, StormWorld._replicas_by_server
+def too_late():
+    raise AssertionError("the judge has excused them")
 def rot_first(self):
+    asyncio.get_running_loop().call_later(1, too_late)
     for machine in self.machines:
         machine.agent.corrupt("a1", silently=True)
     assert all(server.has_wrong_bytes for server in self._servers().values())
