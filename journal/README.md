@@ -65,7 +65,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [fan-out-rivals](fan-out-rivals.md) | The trees against a swarm and libtorrent | |
 | [real-machines](real-machines.md) | Links that are capped from outside | Its rebuilding of trees, by fan-out-at-scale |
 | [sites-on-real-machines](sites-on-real-machines.md) | Eight sites on separate kernels, with loss, cuts and power cuts | |
-| [at-scale-on-real-machines](at-scale-on-real-machines.md) | A thousand replicas and a hundred sites on separate machines, and where their time goes | |
+| [at-scale-on-real-machines](at-scale-on-real-machines.md) | A thousand replicas and a hundred sites on separate machines, and where their time goes | Its hundred sites, by origin-among-many-sites |
 | [origin-among-many-sites](origin-among-many-sites.md) | What each site asks of the origin, and a hundred sites on separate machines | |
 | [first-hop](first-hop.md) | Why the origin's readers held up their trees | Its throttle, by origin-reader |
 | [origin-reader](origin-reader.md) | Reading distant object storage | |
@@ -787,6 +787,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [origin_serves_what_it_cannot_open](bugs/origin_serves_what_it_cannot_open.md) | The own origin confirmed an object that it could no longer open |
 | [origins_reader_overran_its_link](bugs/origins_reader_overran_its_link.md) | The origin's reader overran its own link |
 | [every_site_read_every_sites_list](bugs/every_site_read_every_sites_list.md) | Every site downloaded every site's list |
+| [origin_collapsed_under_a_flood](bugs/origin_collapsed_under_a_flood.md) | The own origin collapsed under a flood of small requests |
+| [judge_missed_a_removed_sites_note](bugs/judge_missed_a_removed_sites_note.md) | The judge of rules missed a removed site's note |
 | [other_scheme_misses_the_origins_options](bugs/other_scheme_misses_the_origins_options.md) | A source in the origin's bucket got none of its options under another scheme |
 | [other_site_calls_a_mended_version_lost](bugs/other_site_calls_a_mended_version_lost.md) | A site called a version lost after another had mended it |
 | [other_site_gives_a_served_name_other_bytes](bugs/other_site_gives_a_served_name_other_bytes.md) | Another site saved other bytes under a name that was being served |

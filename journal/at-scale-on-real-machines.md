@@ -61,7 +61,7 @@ All 6,000 replicas became ready, and all 6,250 copies were right. libtorrent had
 
 ## A hundred sites
 
-**No burst finished, so the second question is open.** The own origin could not serve a hundred sites. Nothing was timed with a site killed, or with each site pulling for itself.
+**No burst finished in this trial.** [A later one](origin-among-many-sites.md) found the cause, and answers the second question. The own origin could not serve a hundred sites. Nothing was timed with a site killed, or with each site pulling for itself.
 
 Each site had a host of two cores, one controller, and two machines (the first had five). Sites' links had 32 Mbit/s and packets of 3,000 bytes, and lay in eight regions, 54 to 340 ms apart. The origin had 64 Mbit/s, six cores and a mirror on a second disk.
 The model has 160 MB, so the floor is 40 s. Disks hold 1.5 models, from among 20 older versions.
