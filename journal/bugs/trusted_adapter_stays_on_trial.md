@@ -6,7 +6,7 @@
 
 **Cause.** A hook that fails beside a suspect makes its attachment one too, but left it trusted. Only the trials of attachments that are not trusted are timed.
 
-**Fix.** It loses its trust as it becomes a suspect, and wins it back by the usual trial.
+**Fix.** It loses its trust as it becomes a suspect, and wins it back by the usual trial. One that 0.8.0 has left both trusted and suspected gets that trial too.
 
 **Test.** `test_a_trusted_one_whose_hook_fails_beside_a_suspect_is_cleared_by_its_trial` in `tests/unit/policy/scheduler/test_bad_adapters.py`.
 

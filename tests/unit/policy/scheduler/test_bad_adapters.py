@@ -181,7 +181,8 @@ def test_one_whose_hook_met_a_server_that_another_had_ended_is_next_tried_alone(
     assert fleet.catalog.attachments[CHAT.attachment("sound")].trusted
 
 
-def test_a_trusted_one_whose_hook_fails_beside_a_suspect_is_cleared_by_its_trial(monkeypatch) -> None:
+@pytest.mark.parametrize("is_from_080", [False, True])
+def test_a_trusted_one_whose_hook_fails_beside_a_suspect_is_cleared_by_its_trial(monkeypatch, is_from_080):
     """Otherwise it would stay on trial for good, and no other suspect could be tried on its replica."""
     monkeypatch.setattr(attaching, "REFUSAL", Reason(Code.SERVER_EXITED, "it exited", HOOK_FAILED))
     fleet = trusting(1, None, ("good",))
@@ -195,7 +196,12 @@ def test_a_trusted_one_whose_hook_fails_beside_a_suspect_is_cleared_by_its_trial
         fleet.run(0.5)
         assert len(fleet.ended) < 5
     fleet.refuses = lambda *_: False
-    assert fleet.catalog.attachments[CHAT.attachment("good")].company
+    good = fleet.catalog.attachments[CHAT.attachment("good")]
+    assert good.company
+    if is_from_080:
+        fleet.scheduler._cache.write(replace(good, trusted=True))
+        fleet.run(1)
+        fleet.fail_over()
     fleet.run(4 * TRIAL_S)
     assert not any(each.is_suspect(fleet.now) for each in fleet.catalog.attachments.values())
     assert fleet.routed("good") and fleet.routed("new")

@@ -57,13 +57,13 @@ class Trials:
 
     def review(self, wish: Attachment) -> None:
         """Times its trials. One begins anew after any pause in its replica's service."""
-        if wish.trusted and not wish.crashes:
+        if not (_needs_trial(wish) or wish.crashes):
             return
         for binding in self._state.bindings_of.get(wish.name, {}).values():
             is_loaded = binding.stage is Stage.ATTACHED and binding.version == wish.version
             if not (is_loaded and self._state.starts[binding.start].is_serving):
                 self._ends_s.pop(binding.name, None)
-            elif not wish.trusted or binding.watched_until != wish.watched_until:
+            elif _needs_trial(wish) or binding.watched_until != wish.watched_until:
                 self._ends_s.setdefault(binding.name, self._cache.working_s + TRIAL_S)
 
     def sweep(self) -> Iterator[str]:
@@ -76,7 +76,7 @@ class Trials:
                 continue
             if wish.crashes and binding.watched_until != wish.watched_until:
                 self._cache.write(wish := replace(wish, crashes=0))
-            if not wish.trusted:
+            if _needs_trial(wish):
                 self._trust(wish)
             yield wish.name
         if self._may_admit_more:
@@ -194,3 +194,8 @@ class Trials:
                 del self._tried[old.start]
         if new and new.is_on_trial:
             self._tried.setdefault(new.start, {})[new.name] = new.company
+
+
+def _needs_trial(wish: Attachment) -> bool:
+    """Release 0.8.0 could store a suspect that was still trusted."""
+    return not wish.trusted or bool(wish.company)
