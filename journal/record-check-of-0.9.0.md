@@ -8,7 +8,7 @@ every report. All of this entry is model-made. The recorder is not in the reposi
 
 ## A run
 
-A run loads a lab for 150 to 200 s. The lab has one site of three controllers and six machines, or three sites of one controller and two machines that are 40 ms apart. Each disk holds 16 MB.
+A run loads a lab for 150 to 200 s. The lab has one site of three controllers and six machines, or three sites that are 40 ms apart, mostly of one controller and two or three machines. Each disk holds 16 MB.
 Clients use raw HTTP, hedge and replay their writes, and record every call, event and endpoint. Servers hash their copies and lock a file for each GPU.
 The load has starts, six deployments with rolls, canaries, reloads and attachments, groups, deltas, racing publishes, purges, `retain`, quotas, tokens and drains.
 Nodes and sites are killed, crashed, paused and cut off in either direction, and get full, empty or old disks and flipped bytes. Catalogs are restored. These parts are new:
@@ -17,11 +17,11 @@ Nodes and sites are killed, crashed, paused and cut off in either direction, and
 |---|---|
 | Stores | The origin and the mirror in turn go away, rot, lose or shorten twelve files, or are emptied. The recorder hashes both stores every 1.5 s. `verify` stands in for the scrub, which takes no version under an hour old |
 | Promotion | It is asked for while the origin answers, and again once that is killed or frozen. The old origin usually comes back. Other bytes are published under saved and purged names throughout |
-| Sole copies | Up to 50 further versions fill the disks with one copy each. Every store then loses a file of one, and the disks are watched until it is mended |
+| Sole copies | Up to 60 further versions fill the disks with one copy each. Every store then loses a file of one, and the disks are watched until it is mended |
 | Throttling | A store serves 15 to 120 requests a second for each site, and answers the rest with `503 SlowDown` |
 | Standbys | Every deployment has one or two, and its count changes every 4 to 20 s |
 | Absences | One site is cut off for about 36 s. The others retire, purge and retain versions that it runs, has run, asks for as the cut begins, or has never named. It asks for those too |
-| Upgrade | 0.8.0 makes the cluster, and the Python client of 0.8.0 makes 17 kinds of call throughout. Nodes are upgraded one by one between the faults, and standbys are set afterwards |
+| Upgrade | 0.8.0 makes the cluster, and the Python client of 0.8.0 makes 16 kinds of call throughout. Nodes are upgraded one by one between the faults, and standbys are set afterwards |
 | The end | Every version that is not one of a purged series must start on the right bytes. Each store must have every saved version, and no purged one |
 
 ## The promises
@@ -52,7 +52,7 @@ The brief's scale and the bytes that a burst takes from the origin are outside t
 
 ## The checker
 
-The checker caught each of 37 planted violations. They cover every new rule, and four show that its new excuses reach no further than they should.
+The checker caught each of 38 new planted violations, and the 32 earlier ones. The new ones cover every new rule, and four show that its new excuses reach no further than they should.
 It had reported two documented behaviours of 0.8.0, and now excuses each under these conditions only:
 
 - **A purged copy stays** if a rule purged it within the hour, and it is the nearest base on that disk of an unpurged version in that machine's memory.
@@ -63,11 +63,12 @@ These corrections were made after it had seen data, each for a mistake of its ow
 - A refused purge repeats its refusal when it is replayed under its key.
 - A restore may lose a start that was still queued in the backup, and it forgets when a server last reloaded.
 - A deployment keeps the quota of a lost replica. The manual did not say so, and now does.
+- It took a replica's time on an old release for time on the one that it had just reloaded. So it reported two activations in seed 304, when the new release had served for 0.7 s of the 3 s that prove it. Its planted violations of that rule were caught again afterwards.
 - It first demanded that a rule purge within 20 s, and that an emptied store be full within a minute. Neither is promised. It now demands that the rule shows the tag as due and has had a turn within 90 s, and that the filling never stands still for a minute.
 
 ## The runs
 
-Each seed was run once, and none was dropped. The host had 32 cores and a load of 20 to 100 from other work. *Faults* are those of nodes and sites, with restores.
+Each seed was run once, and none was dropped. The host had 32 cores and a load of 20 to 130 from other work, and over 900 as seeds 212 and 213 began. *Faults* are those of nodes and sites, with restores.
 *Files* were rotted, shortened or deleted in one store, and *losses* are files that every store lost.
 
 | Seed | Commit | Sites | What it had | Calls | Starts | Faults | Files | Losses | Activations |
@@ -84,9 +85,27 @@ Each seed was run once, and none was dropped. The host had 32 cores and a load o
 | 209 | `7cbd4946` | 3 | Stores and 2 restores | 7,635 | 695 | 32 | 133 | 7 | 28 |
 | 210 | `1d2d09b2` | 3 | Stores, a promotion, 3 absences and a restore | 9,224 | 693 | 24 | 24 | 5 | 26 |
 | 211 | `1d2d09b2` | 3 | No mirror, throttling and 3 absences | 10,469 | 781 | 18 | 0 | 8 | 27 |
+| 212 | `2114e540` | 3 | Three controllers in each, stores, a promotion and 3 absences | 8,169 | 602 | 32 | 122 | 8 | 42 |
+| 213 | `2114e540` | 1 | No mirror, disks of 12 MB, throttling and a restore | 6,090 | 732 | 41 | 0 | 14 | 13 |
+| 214 | `308bcfff` | 1 | Stores and a promotion, at twice the rate of starts | 6,445 | 876 | 32 | 136 | 8 | 15 |
+| 215 | `308bcfff` | 3 | No mirror, throttling, 2 absences and 3 restores | 8,956 | 772 | 28 | 0 | 3 | 49 |
+| 216 | `308bcfff` | 3 | Stores, 3 absences and 3 restores | 8,521 | 765 | 26 | 109 | 6 | 53 |
+| 217 | `308bcfff` | 1 | Stores and 2 restores. A third was refused on a full disk | 6,477 | 649 | 30 | 323 | 6 | 7 |
+| 218 | `f01094b3` | 1 | Stores and a promotion | 5,062 | 862 | 28 | 196 | 12 | 7 |
+| 219 | `f01094b3` | 1 | An upgrade on full disks, with 3,151 calls of the old client. That client refused to restore the newer backup | 8,926 | 1,060 | 33 | 0 | 4 | 5 |
+| 220 | `53c062a6` | 3 | Stores, a promotion and 2 restores. It never reached its end | 18,811 | 649 | 27 | 139 | 13 | 45 |
+| 221 | `0cb66802` | 3 | No mirror, throttling, 3 absences and 3 restores | 10,582 | 781 | 29 | 0 | 3 | 43 |
+| 222 | `0cb66802` | 1 | Stores and a promotion | 4,920 | 721 | 31 | 181 | 9 | 10 |
+| 301 | `f8e982b3` | 3 | Stores, a promotion, 3 absences and a restore | 9,405 | 802 | 24 | 109 | 3 | 52 |
+| 302 | `f8e982b3` | 1 | Stores, a promotion and a restore | 5,723 | 806 | 35 | 193 | 10 | 22 |
+| 303 | `f8e982b3` | 1 | An upgrade on full disks, with 3,214 calls of the old client | 9,375 | 1,055 | 36 | 0 | 4 | 10 |
+| 304 | `f8e982b3` | 3 | No mirror, throttling, 3 absences and 2 restores | 9,173 | 725 | 31 | 0 | 6 | 39 |
+| All | | | 27 runs | 220,225 | 20,612 | 731 | 1,980 | 164 | 633 |
 
-In no run did a server read wrong bytes that the recorder had not flipped under it, a GPU go to two servers, a last copy go, or a version fail to start at the end.
-No start failed while a store had its version, and no promotion needed force.
+Seeds 301 to 304 ran on the frozen source. No record covers a later change, such as `15f96a4d`, which concerns an adapter's trial.
+
+In no run did a server read wrong bytes that the recorder had not flipped under it, a GPU go to two servers, or a last copy go. No start failed for the stores' sake while one of them had its version.
+Every version started at the end, in each run that got so far.
 
 ## The reports
 
@@ -98,18 +117,30 @@ These are all that remain with the corrected checker.
 |---|---|---|
 | 203, 205, 207 | A purged copy stays | A release in memory leased any older copy that had the same small file, so a start could also fail with `no_disk_space`. 0.8.0 did not. [Fixed](bugs/small_twin_ties_down_another_copy.md) in `8e64c3b0`. The narrow excuse found it, and one for any version in memory would have hidden it |
 | 207 | An absent site blocks a tag that it never had | No site applied a rule while the one that had set it was away. Reading had found this first. [Fixed](bugs/rule_stops_while_its_site_is_away.md) in `a8c867e3` |
-| 202, 206, 209, 211 | A repaired version is shown as damaged | A site did not hear of another's repair, and a restore brought the flag back, until the audit next came to that version. That took up to 70 s here, and can take hours in a large site. Starts succeed meanwhile. 0.8.0 does the same |
-| 206 | Two groups are `lost` without cause | A drain rightly stopped them just after a restore, when one member had yet to be adopted. The reason said that its server "was not found", although it ran |
+| 215 | A sound release is halted, with `unknown_version` | A site was restored before its import had left a note at the throttled origin. It adopted the servers, but never imported their version again, and so replaced none. 0.8.0 recovered. [Fixed](bugs/restore_forgets_a_late_import.md) in `16534e78` |
+| 202, 206, 209, 211, 212, 220 | A repaired version is shown as damaged | A site did not hear of another's repair, and a restore brought the flag back, until the audit next came to that version. That took up to 70 s here, and could take hours in a large site. Starts succeeded meanwhile. [Fixed](bugs/repair_in_another_site_is_unheard.md) in `5efd3b18`, after which the script saw 9 s |
+| 301, 304 | The same, after that fix | The flag lagged for at least 12 s while the origin was frozen, and for 30 to 39 s in a run in which the origin was also killed. No time is promised for that |
+| 206 | Two groups are `lost` without cause | A drain rightly stopped them just after a restore, when one member had yet to be adopted. The reason said that its server "was not found", although it ran. [Reworded](bugs/stopped_group_is_called_not_found.md) |
+| 220 | A site refuses every call, and never recovers | Its only controller restarted while the origin was gone, and so never heard of the promotion. The runbook had said that controllers follow by themselves. **It is not fixed.** Giving it the new origin's URL and restarting it works, and [the runbook](../docs/runbooks/promote-a-mirror.md) now says so. The SIGTERMs in that record came from ending the run |
+| 221 | A call gets 500 | A start of `--anywhere` waited through a restore that took its imported version away, and then looked that up. Nothing was started. Fixed in `359792df`, which was read but not tried |
+
+The first four fixes were each checked with a script that had failed before.
 
 ### Documented behaviour
 
 | Seeds | Report | Explanation |
 |---|---|---|
 | 204 | A mirror keeps a file of a purged version | The mirror was frozen during the publish, and took in the abandoned upload when it woke. Such uploads [stay in a mirror](../docs/concepts/mirrors.md#purging) |
-| 207 | The old client got an error | It asked for the logs of a start that the load had stopped before its launch |
-| 208 | A start's GPUs changed | A group that is adopted after a restore is first shown with a member that has no GPUs. Promise 9.2 allows that |
+| 207, 303 | The old client got an error | It asked for logs, once of a start that the load had stopped before its launch, and once from an agent that was being upgraded. Both errors were true |
+| 208, 213, 217 | A start's GPUs changed | A group that is adopted after a restore is first shown with a member that has no GPUs. Promise 9.2 allows that |
 | 210 | A dead server is `running` for 16 s | The site's only controller was cut off from its machines. Promise 4.9 needs a healthy catalog |
 | 211 | A purged copy stays | Its machine was off at the purge, and its site then cut off. It was deleted 3 s after the recorder had looked, and 31 s after the cut |
+| 212 | A promotion needed force | A publish had claimed its name just as the origin froze, so the mirror did lack that record. The publish succeeded after the promotion |
+| 213, 218, 219, 303, 304 | A group got SIGTERM while `unconfirmed` | A member's machine came back rebooted, or with an empty or old disk, so the group could not have served |
+| 213, 215, 216, 217, 302 | After a restore, starts that had ended or were adopted since the backup end again, or differently. One key is forgotten | Promise 9.2 gives these up. In 213 and 302 the reason was an agent's restart, which had happened. In 217 it was `server_exited` for servers that had been told to stop a second before |
+| 215, 216 | A read shows an earlier attempt | A start of `--anywhere` moved just as it was stopped. The site that was asked [keeps the machine of that moment](../docs/concepts/anywhere.md#starting-anywhere), while `explain` comes from the other site and showed the later attempt. The manual says so only of a cut, and promise 3.2 names no such exception |
+| 215 | The origin keeps a purged version | Its purge got only 503 or no answer, and the recorder did not repeat it |
+| 218 | The promoted mirror lacks a file, and says so | The recorder had rotted it while the mirror was cut off, and a promotion reads no bytes. The damage was found before the last copy could go, that version got three copies, and it started |
 
 ### The host
 
@@ -130,5 +161,5 @@ Reading where two features meet gave these, and each behaved as the manual says.
 
 ## What was slow
 
-- A store is filled one version at a time. With 40 ms to the stores and on a loaded host, about 55 small versions took 70 to 90 s.
+- A store is filled one version at a time. With 40 ms to the stores and on a loaded host, about 60 small versions took 70 to 150 s amid other faults.
 - While a site is away, a turn of `retain` took 4 to 6 s, and its rest nine times that. So tags went about 50 s after they were due.
