@@ -11,20 +11,24 @@ CASES = {  # The floor in seconds, and each contender's runs in floors.
         48,
         {"0.9.0": [1.150, 1.145, 1.103], "libtorrent": [1.279, 1.285]},
     ),
-    "300 replicas on one host": (21.5, {"0.9.0": [1.16, 1.18, 1.16], "0.8.0": [1.31, 1.19, 1.17]}),
+    "300 replicas on one host": (21.5, {"0.9.0": [1.166, 1.163, 1.168], "0.8.0": [1.207, 1.179, 1.176]}),
+    "The worst of 100 sites, each on its own host": (
+        40,
+        {"0.9.0": [1.36, 1.54, 1.45], "libtorrent": [1.76, 1.69, 1.75]},
+    ),
     "16 replicas, where each disk holds\nthe only copies of 25 models": (
         8,
-        {"0.9.0": [1.08, 1.07, 1.08], "0.8.0": [9.30, 8.96, 8.81]},
+        {"0.9.0": [1.150, 1.119, 1.143], "0.8.0": [9.30, 8.96, 8.81]},
     ),
     "16 replicas, where each disk holds the\nonly copy of one model, with no mirror": (
         8,
-        {"0.9.0": [5.54, 5.42, 5.45], "0.8.0": [4.64, 4.71, 4.71]},
+        {"0.9.0": [5.24, 5.09, 5.33], "0.8.0": [4.72, 4.62, 4.74]},
     ),
 }
 
 
 def main() -> None:
-    figure = Figure(figsize=(9, 4.5), layout="constrained")
+    figure = Figure(figsize=(9.5, 5), layout="constrained")
     axes, bars = figure.subplots(), {}
     for row, (floor_s, contenders) in enumerate(CASES.values()):
         for y, (name, floors) in zip((row - 0.19, row + 0.19), contenders.items(), strict=True):

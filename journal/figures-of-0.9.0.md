@@ -9,6 +9,11 @@ Unless a row says otherwise, the command is `bursts.releases WORKLOAD --seed N`,
 |---|---|---|---|---|
 | `standard-burst` | `7cbd4946` | 9520 to 9522 | 1.16, 1.18, 1.16 | Agents on 11 cores |
 | | `86706088` | The same, in turn | 1.31, 1.19, 1.17 | Agents on 19 cores. The first run was disturbed |
+| `standard-burst` | `f8e982b3` | 9650 to 9652 | 1.166, 1.163, 1.168 | 14.7, 14.9 and 14.3 cores busy, with agents on 11. They read 0.3 to 0.4 copies from the disks |
+| | `86706088` | The same, in turn | 1.207, 1.179, 1.176 | 24.1, 23.6 and 23.1 cores, with agents on 20. They read 2.3 to 2.5 copies |
+| | `a256489c` | The same, in turn | 1.950, 2.077, 2.126 | The origin sent 1.10, 1.45 and 1.37 copies |
+| `sole-victims --mirror`; `deep-disks` | `f8e982b3` | 9660 to 9662 | 1.146, 1.124, 1.157; 1.150, 1.119, 1.143 | Four cores each, beside the next row and `sites-burst`. [Earlier commits](where-the-time-goes.md) took 1.07 to 1.10. We did not find out whether the code or the neighbours make the difference |
+| `sole-victims` | `f8e982b3`; `86706088` | The same | 5.24, 5.09, 5.33; 4.72, 4.62, 4.74 | Both releases at once, on four cores each |
 | `slow-machines` | `eccce5f4` | 9611 | 1.178 | 14.6 cores busy |
 | `killed-halfway` | `eccce5f4` | 9612 | 1.2002 | 15.0 cores |
 | `three-bursts` | `eccce5f4` | 9613 | 1.1696 | 14.2 cores |
@@ -26,6 +31,7 @@ Unless a row says otherwise, the command is `bursts.releases WORKLOAD --seed N`,
 | Workload | Commit | Seed | Figure | Conditions |
 |---|---|---|---|---|
 | `sites-burst`; `sites-one-dies`, among the others; `sites-one-gateway` | `0a834fb2` | 9620 | 1.200; 1.345; 1.970 | Side by side on 8 to 12 cores each, with 10 to 12 of 32 busy. The origin sent 1.03, 1.79 and 1.36 copies |
+| `sites-burst` | `f8e982b3`; `86706088` | 9660 to 9662 | 1.154, 1.187, 1.234; 1.647, 1.738, 1.939 | In turn on 16 cores. The origin sent 1.01, 1.08, 1.08; 2.11, 1.69, 1.93 copies |
 | `release-stream` | `0a834fb2` | 9620 | p99 of 1.6, 2.0, 2.9 and 2.7 s | The sites took in 0.438, 0.475, 0.474 and 0.471 copies |
 | `sites-one-dies`; `sites-one-gateway` | `603f1085` | 9630 | 1.695; 1.371 | The hypervisor withheld 10 to 14 cores |
 | The same | `603f1085` | 9632, 9634 | 1.274, 1.194; 1.188, 1.110 | 12 and 8 cores, with 10 to 12 of 32 busy. The origin sent 1.19, 1.15; 1.15, 1.00 copies |
@@ -55,5 +61,6 @@ The simulations had seeds 9601 to 9603, and that of standbys 9601.
   That run and one of `deep-disks-in-a-row --mirror` had first passed a limit of 270 s, while the benchmark started a process to publish each of 450 versions. Both faults are fixed.
 - `agent.resident_start` passed a limit of 80 s, `transfer.origin start` one of 25 s three times, and `kubernetes.pods standard-burst` one of 220 s. Each limit included the set-up.
 - The Pods passed limits of 330 and 350 s too, while the hypervisor withheld about 1,000 core-seconds each time.
+  At `f8e982b3`, with 58 withheld, they began to play after 116 s and had not ended at 330 s. With 11 machines on two loaded cores all ten Pods mounted the right bytes, in 2.09 floors.
 - With seed 9630, the same disturbance took `deep-disks-large --mirror` and `deep-disks-origin-away` past a limit of 170 s. 3,000 versions passed one of 130 s, and `cold` after the disturbed `peak` one of 140 s.
 - The third seed of `world` passed the limit of 25 minutes for all three, on a loaded host, and was run again.
