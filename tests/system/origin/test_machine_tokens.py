@@ -97,9 +97,10 @@ async def test_an_origin_that_is_put_back_soon_regains_its_newest_revocation(ori
         for _ in range(2):
             while revocation_key(last) not in await bucket.sizes(REVOKED) or not tokens._told:
                 await asyncio.sleep(0.01)
+            # A real origin loses all at once. If the mark went first, it could be back too early.
+            await bucket.delete(revocation_key(last))
             for key in (await bucket.sizes(REVOKED)).keys() - backup - {revocation_key(last)}:
                 await bucket.delete(key)
-            await bucket.delete(revocation_key(last))
     running.cancel()
     await asyncio.wait([running])
 
