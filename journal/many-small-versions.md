@@ -136,7 +136,7 @@ about 37 pins were at work, and 300 needed 7 s for 4.5 s of processor time. A li
 which an idle core must first be woken for. So the disk work of a version of up to eight files and 4 MiB now joins a batch of up to 32 jobs. One thread does them in a row, and the event loop hears of them together.
 If a batch takes over 50 ms and 10 ms a job, the jobs that it has not begun get threads of their own, so a slow or hanging disk is treated as before. Every sync and every check is still made, in the same order for each copy.
 
-These are of 300 versions on 32 quiet cores. Rows with one figure are single runs of a trial. All but the first two are on top of the shorter rests.
+These are of 300 versions on 32 quiet cores. Rows with one figure are single runs of a trial, whose code is in `ef7edb42`. All but the first two are on top of the shorter rests.
 
 | | Seconds | The agent's time | The cold start |
 |---|---|---|---|
