@@ -59,8 +59,6 @@ LOOK_AT_DISK_EVERY_S = 1.0
 IDLE_TICK_S = 2.0
 REST_AFTER_STEP, REST_AFTER_REPORT = 3, 10
 """As multiples of their own time, which grows with the machine's starts. A report costs controllers more."""
-REST_IN_A_LINE = 3
-"""Both are so many times longer while only a line of small pins waits, whose own work needs the time."""
 
 
 def run(config: AgentConfig, config_file: Path | None = None, network: Network = HOST_NETWORK) -> None:
@@ -241,11 +239,6 @@ class Agent:
                 self._events = []
                 for action in self._state.handle_all(news, now):
                     self._perform(action)
-        slower = REST_IN_A_LINE if self._state.only_a_line_waits else 1
-        self._steps.rest_ratio, self._reports.rest_ratio = (
-            slower * REST_AFTER_STEP,
-            slower * REST_AFTER_REPORT,
-        )
         self._reports.soon()
 
     def _report(self) -> None:

@@ -19,7 +19,7 @@ class Paced:
 
     def __init__(self, work: Callable[[], object], rest_ratio: float) -> None:
         self._work = work
-        self.rest_ratio = rest_ratio
+        self._rest_ratio = rest_ratio
         self._rested_at = 0.0
         self._timer: asyncio.TimerHandle | None = None
 
@@ -39,5 +39,5 @@ class Paced:
         if (took_s := time.thread_time() - began_s) > FREE_S:
             now = time.monotonic()
             # A wait for a core or for the interpreter during the run was no rest.
-            due = max(self._rested_at + now - began_at, now - SAVED_S) + self.rest_ratio * took_s
+            due = max(self._rested_at + now - began_at, now - SAVED_S) + self._rest_ratio * took_s
             self._rested_at = min(due, now + LONGEST_REST_S)

@@ -108,14 +108,6 @@ def test_a_check_that_ends_in_one_batch_with_an_order_to_stop_launches_nothing()
     assert scene.agent.state.holdings.holds[start].phase is Phase.EXITED
 
 
-def test_steps_are_put_off_for_longer_only_while_nothing_but_a_line_waits():
-    scene = Scene()
-    flood(scene, 2 * line.AT_ONCE)
-    assert scene.agent.state.only_a_line_waits
-    scene.queue(manifest_of("large:1", large=100 * MB))
-    assert not scene.agent.state.only_a_line_waits
-
-
 def test_more_are_worked_on_at_a_time_as_pins_are_granted(monkeypatch):
     monkeypatch.setattr(line, "PINS_FOR_EACH", 3)
     scene = Scene()

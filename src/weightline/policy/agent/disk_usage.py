@@ -180,7 +180,7 @@ class Copy:
 
     @property
     def staged(self) -> bool:
-        return self.folder == layout.staged_path(self.version)
+        return self.folder.startswith(layout.STAGING)
 
     @property
     def read_at(self) -> float:

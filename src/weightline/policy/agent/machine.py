@@ -92,7 +92,6 @@ class AgentState:
         self._wishes = Wishes(self.holdings.holds, self._actions_due)
         self.generation = 0
         self.incarnation = 0
-        self.only_a_line_waits = False
         self._position = (0, 0)
         """The generation and revision of the orders in force."""
         self._guidance = _NO_GUIDANCE
@@ -441,7 +440,6 @@ class AgentState:
         line.admit(queued, len(everyone), self.manifest_of, now)
         admitted = [hold for hold in queued if hold.admitted_at < inf]
         has_line = any(hold.is_in_line for hold in queued)
-        self.only_a_line_waits = has_line and all(hold.admitted_at > -inf for hold in holds)
         waiting = self._with_manifests(hold.pin for hold in admitted)
         # Those in line keep their copies, too.
         awaited = self._manifests_of(
@@ -479,6 +477,9 @@ class AgentState:
         self.memory.give_back(lambda: self.holdings.versions(UNLAUNCHED))
         admitted = [hold for hold in admitted if hold.phase is Phase.WAITING]
         self._read_back(admitted, now)
+        # Most of a line's pins have nothing to check yet.
+        pinnable = self.store.pinnable
+        admitted = [h for h in admitted if h.admitted_at == -inf or any(map(pinnable, h.pin.versions))]
         first = {
             version: hold.began_at for hold in admitted for version in self._beneath.to_read_first(hold, now)
         }

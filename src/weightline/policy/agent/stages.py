@@ -229,8 +229,8 @@ class Stages:
             copy.load_at = now + LOAD_AFTER_S
 
     def progressed(self, tick: Tick, now: float) -> None:
-        for job, copy in self._copies.items():
-            if copy.stage is Stage.FETCHING:
+        for job in (job for job in (*tick.fetches, *tick.done_bytes) if job in self._copies):
+            if (copy := self._copies[job]).stage is Stage.FETCHING:
                 copy.progress = tick.fetches.get(job, copy.progress)
                 copy.found_bytes = tick.found_bytes.get(job, copy.found_bytes)
             elif (done := tick.done_bytes.get(job)) and now - copy.checked_at >= 1:
@@ -362,7 +362,7 @@ def _rivals(copy: Copy, others: Iterable[Copy]) -> list[Copy]:
     lacking = {
         f.entry.digest for f in copy.files.values() if not f.whole and f.entry.bytes > SMALL_FILE_BYTES
     }
-    return [other for other in others if any(entry.digest in lacking for entry in other.targets)]
+    return [other for other in others if any(e.digest in lacking for e in other.targets)] if lacking else []
 
 
 def _bytes_filled(copy: Copy) -> int:
