@@ -13,7 +13,7 @@ from weightline.records.manifests import Manifest
 from weightline.records.starts import Start
 
 SMALL_BYTES = 4 * 1024 * 1024
-AT_ONCE, MOST_AT_ONCE = 16, 128
+AT_ONCE, MOST_AT_ONCE = 64, 128
 """Another start waits for those at work. But many pins make each step costly, so more then share one."""
 LINE_FOR_EACH, PINS_FOR_EACH = 32, 8
 """The second counts only as pins are granted, so that few threads gather while no source answers."""
