@@ -202,10 +202,10 @@ class Version(Data, tag="version"):
     def hub_source(self) -> str:
         """`ORG/MODEL@COMMIT`, and the folder in which the hub has its files. Empty if it is not the hub's."""
         scheme, _, source = self.published_from.partition("://")
-        files = self.manifest.files
-        return (
-            "" if scheme != "hf" else source if len(files) != 1 else source.removesuffix(f"/{files[0].path}")
-        )
+        if scheme != "hf":
+            return ""
+        is_one_file = self.packed.file_count == 1
+        return source.removesuffix(f"/{self.manifest.files[0].path}") if is_one_file else source
 
     @property
     def model(self) -> str:
