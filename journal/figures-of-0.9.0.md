@@ -62,5 +62,6 @@ The simulations had seeds 9601 to 9603, and that of standbys 9601.
 - `agent.resident_start` passed a limit of 80 s, `transfer.origin start` one of 25 s three times, and `kubernetes.pods standard-burst` one of 220 s. Each limit included the set-up.
 - The Pods passed limits of 330 and 350 s too, while the hypervisor withheld about 1,000 core-seconds each time.
   At `f8e982b3`, with 58 withheld, they began to play after 116 s and had not ended at 330 s. With 11 machines on two loaded cores all ten Pods mounted the right bytes, in 2.09 floors.
+  The same on 0.8.0, with seed 5 and beside a run of the test suite, took 3.05 floors and 3.48 origin copies.
 - With seed 9630, the same disturbance took `deep-disks-large --mirror` and `deep-disks-origin-away` past a limit of 170 s. 3,000 versions passed one of 130 s, and `cold` after the disturbed `peak` one of 140 s.
 - The third seed of `world` passed the limit of 25 minutes for all three, on a loaded host, and was run again.

@@ -157,7 +157,7 @@ A model that wrote none of these changes checked each one. Changes that only add
 | `test_departures`, on the list of other versions | It waits for any listing, and tells the list of a purge as the catalog would | It holds. The answers that it asserts are the same |
 | The simulation of ageing | A site's set of unlisted purged names may grow | It is looser by one name for each purged version, as for the other lists of such names. A cluster that is no site is no longer checked for that growth |
 | The simulation of rules | A version's files may stay if a removed site has left its note at the claim | It is looser, but only in what may stay. That site can still import the version, so its files must be spared |
-| `test_an_origin_that_is_put_back_soon_regains_its_newest_revocation` | It deletes the revocation before the mark of the last comparison | It left a state that no backup has, if the controller wrote the mark again between the two deletions. The same keys go, and the same one must come back |
+| `test_an_origin_that_is_put_back_soon_regains_its_newest_revocation` | It deletes the revocation before the mark of the last comparison | It is as strict, since the same keys go and the same one must come back. The old order let the controller write the mark again between the two deletions. No snapshot has that state, but a file-by-file backup or a restore during a comparison can, which is now a known issue |
 | The stories' processes | They end without finalising | It holds. A story that fails raises before that, and its process still exits with an error |
 | `test_a_replica_on_a_rotten_copy_is_judged_until_its_agent_finds_the_rot` | It rots the copies itself, with the same seed and assertion | It had relied on that seed's rot, which a later change of the schedule took away. It still fails with the old excuse. The checker made this change, and the next section has another's verdict |
 
