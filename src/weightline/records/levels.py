@@ -7,7 +7,7 @@ and older controllers refuse to open it. An agent's level is in its `MachineSpec
 
 from weightline.records.reasons import Code, WeightlineError
 
-LEVEL = 5
+LEVEL = 6
 """That of this release. Compare with the level that brought a feature, and never with this one."""
 MIRRORS_LEVEL = 5
 """That of 0.9.0, which brought mirrors."""
