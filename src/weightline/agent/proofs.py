@@ -42,7 +42,8 @@ async def keep_saved(folder: Path, proofs: Callable[[], tuple[bytes, ...]]) -> N
 
 
 def _save(folder: Path, proofs: tuple[bytes, ...]) -> None:
-    wanted, found = {folder / blake3(each).hexdigest(16): each for each in proofs}, {*folder.glob("*")}
+    wanted = {folder / blake3(each).hexdigest(16): each for each in proofs}
+    found = {*folder.glob("[0-9a-f]" * 32)}
     for path in wanted.keys() - found:
         write_secret(path, wanted[path], durable=True)
     for path in found - wanted.keys():

@@ -90,7 +90,7 @@ async def test_a_shared_cache_is_mixed_with_no_other_and_needs_its_room_only_onc
 async def test_a_shared_cache_is_fetched_only_within_the_cap(tmp_path, monkeypatch, size, is_fetched):
     monkeypatch.setattr(shared_caches, "manifest_of", AsyncMock(return_value=Mock(bytes=size, files=())))
     caches, shared = Caches(tmp_path, 1000), SharedCaches(Mock(), Mock(), asyncio.ensure_future, 1000)
-    async with shared.fetched("s-1", caches.folder("r", "m:1"), caches, 60) as files:
+    async with shared.fetched("s-1", caches.folder("r", "m:1"), caches, tmp_path / "incoming", 60) as files:
         assert bool(files) == is_fetched
 
 

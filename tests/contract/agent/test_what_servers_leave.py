@@ -180,6 +180,17 @@ async def test_the_trim_at_start_up_spares_an_adopted_servers_cache(home, monkey
         assert big.exists()
 
 
+async def test_an_agent_deletes_nothing_that_others_keep_among_its_folders(home):
+    names = "disk/incoming/run", "disk/cache-of-r/notes", "disk/cache-of-photos/2026", "credentials/pins"
+    others = [write(home / name / "file", "the only copy") for name in names]
+    runtimes = {"r": shell('head -c 5000 /dev/zero > "$0/big"', "{cache_dir}")}
+    async with launcher(home, runtimes, cache_dir=f"{home}/disk", cache_bytes=1000) as agent:
+        own = Path(agent.seen(start := await agent.run("r"), ServerLaunched)[0].cache_dir)
+        await agent.stop(start)
+        await until(lambda: not own.exists())
+    assert [path for path in others if not path.exists()] == []
+
+
 async def test_a_container_whose_keeper_was_killed_with_its_agent_keeps_its_gpu_until_it_is_gone(home):
     docker = write(home / "box/docker", DOCKER)
     runtimes = {"r": {"command": [str(docker), "run"], "ready": {"stdout": "ready"}}}

@@ -36,6 +36,8 @@ log = logging.getLogger(__name__)
 _DELETED = "@deleted-"
 _FILLED_FROM = "~"
 """No version's name has this character."""
+_OWN_NAME = re.compile(rf"{_DELETED}[0-9a-f]{{16}}|[\w.+-]+@[\w.-]+({_FILLED_FROM}[0-9a-f]+)*")
+"""Other programs may keep their files under the same root."""
 
 
 @dataclass
@@ -62,8 +64,6 @@ class Caches:
 
     def __init__(self, root: Path, cap_bytes: int) -> None:
         self.root = root
-        self.incoming = root / "incoming"
-        """For shared caches on their way. An agent empties it as it starts."""
         self._cap_bytes = cap_bytes
         self._uses: defaultdict[str, _Use] = defaultdict(_Use)
         self._disinherited: set[str] = set()
@@ -217,7 +217,11 @@ class Caches:
         return await in_thread("cache", cache_seals.fingerprint, folder) in (seal, cache_seals.EMPTY)
 
     def _folders(self) -> list[Path]:
-        return [path for path in self.root.glob("cache-of-*/*") if path.is_dir()]
+        return [
+            path
+            for path in self.root.glob("cache-of-*/*")
+            if _OWN_NAME.fullmatch(path.name) and path.is_dir()
+        ]
 
     def _inherit(self, ancestor: Path, folder: Path) -> None:
         if folder.exists() or not ancestor.exists():

@@ -48,8 +48,9 @@ class RunningPins:
             except OSError as error:
                 message = f"cannot read {path}, which says what a `pin` start holds: {error.strerror}"
                 raise WeightlineError(Code.BAD_CONFIG, message) from None
-            with suppress(OSError):
-                path.unlink()
+            if path.name.startswith(("s-", ".s-")):  # A start's id, or a draft under it.
+                with suppress(OSError):
+                    path.unlink()
         return found
 
     async def add(self, launched: Launched) -> None:

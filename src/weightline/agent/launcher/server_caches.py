@@ -3,13 +3,14 @@
 import asyncio
 import logging
 import os
-import shutil
 from collections.abc import Callable, Iterable
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack, nullcontext, suppress
+from hashlib import sha256
 from pathlib import Path
 
 from msgspec import msgpack
 
+from weightline.agent import trees
 from weightline.agent.launcher import cache_seals
 from weightline.agent.launcher.caches import Caches
 from weightline.agent.launcher.keeper_record import Notes
@@ -39,7 +40,10 @@ class ServerCaches:
         shared: SharedCaches | None,
     ) -> None:
         self._shared = shared
-        shutil.rmtree(caches.incoming, ignore_errors=True)
+        self._incoming = caches.root / f"weightline-incoming-{sha256(bytes(root)).hexdigest()[:16]}"
+        """For shared caches on their way. It is named for the store, which no other agent has."""
+        with suppress(OSError):
+            trees.remove(str(self._incoming))
         self._caches = caches
         self._root = root
         self._watcher = watcher
@@ -135,7 +139,7 @@ class ServerCaches:
         ancestor = earlier and self._caches.folder(name, earlier, filling, team)
         held.callback(self._caches.release, start.name)
         given = (
-            self._shared.fetched(start.name, own, self._caches, runtime.ready_timeout_s / 4)
+            self._shared.fetched(start.name, own, self._caches, self._incoming, runtime.ready_timeout_s / 4)
             if self._shared
             else nullcontext()
         )

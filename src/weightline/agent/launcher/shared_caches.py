@@ -40,14 +40,14 @@ class SharedCaches:
 
     @asynccontextmanager
     async def fetched(
-        self, start_id: str, folder: str, caches: Caches, patience_s: float
+        self, start_id: str, folder: str, caches: Caches, incoming: Path, patience_s: float
     ) -> AsyncIterator[Path | None]:
         """Gives the files that the folder is to begin with, if any. Starts that share it fetch them once."""
         if (cache := self._cache_of(start_id)) is None:
             yield None
             return
         async with self._turns.setdefault(folder, asyncio.Lock()):
-            files = caches.incoming / os.urandom(8).hex()
+            files = incoming / os.urandom(8).hex()
             try:
                 is_there = await caches.is_unmade(folder) and await self._fetch(cache, files, patience_s)
                 yield files if is_there else None
