@@ -464,6 +464,7 @@ class Agent:
         tick, now = self._storage.tick(), time.monotonic()
         is_quiet = not (tick.fetches or tick.done_bytes or tick.shortage) and tick.disk_delay_s < 0.1
         if not is_quiet or now >= self._idle_until:
+            tick = replace(tick, origin_refuses=self._transfers.context.origin_reader.refusal.lasts)
             self._emit(replace(tick, orders_age_s=self._link.orders_age_s, flows=self._transfers.flows()))
             self._idle_until = now + IDLE_TICK_S * (is_quiet and self._state.is_idle)
 

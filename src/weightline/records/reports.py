@@ -138,6 +138,8 @@ class Report(Data, tag="report"):
     """How fast its re-reads have been."""
     slow_disk: bool = False
     """Its disk has lately been so slow that starts should go elsewhere if they can."""
+    origin_refuses: bool = False
+    """Its last try to read the origin failed. It tries again every few seconds, with or without a fetch."""
     lost_at_origin: tuple[str, ...] = ()
     """Copies that it was about to evict, and kept because the origin lacks their files."""
     lost_files: tuple[str, ...] = ()

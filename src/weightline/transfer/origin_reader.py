@@ -32,6 +32,7 @@ from weightline.records.parts import part_manifests
 from weightline.transfer.cores import CoreBudget
 from weightline.transfer.link import Inbound
 from weightline.transfer.origin_rate import ArrivalRate
+from weightline.transfer.origin_refusal import OriginRefusal
 
 T = TypeVar("T")
 
@@ -100,6 +101,7 @@ class OriginReader:
         self.origin = origin
         self.bodies = Hedger(margin=3, least_s=0.5, first_guess_s=1.0)
         """Repeats a range that is slow to arrive in full. The bucket repeats one that gets no answer."""
+        self.refusal = OriginRefusal(origin)
         self._inbound = inbound
         self._evidence = Evidence(origin, self._examiner_of)
         self.ranges_proved = self._evidence.ranges_read

@@ -276,7 +276,14 @@ class OriginSource:
         return near[: -(-len(near) // ranges)]
 
     async def _deliver(self, job: Job) -> None:
-        data = await self._read(job.pieces)
+        try:
+            data = await self._read(job.pieces)
+        except WeightlineError as error:
+            if error.reason.code is Code.ORIGIN_UNAVAILABLE:
+                self._reader.refusal.begin(job.pieces[0].file.entry)
+            raise
+        if job.pieces[0].chunk != CHUNK_LIST:  # That may have come from memory.
+            self._reader.refusal.end()
         # Peers below want the chunks in order, and on a slow link they would never make up a range's time.
         self._intake.fill(job, data, may_overtake=self._bytes_per_s > FAST_BYTES_PER_S)
 

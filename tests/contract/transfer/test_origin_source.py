@@ -4,20 +4,21 @@ import asyncio
 import threading
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import pytest
 from msgspec.structs import replace
 
 from tests.support.origin.seaweed import s3_server
 from tests.support.origin.stand_in import noise, save, write_folder
-from tests.support.transfer.rig import Model, Rig
+from tests.support.transfer.rig import Model, Rig, until
 from weightline.common.config import OriginAccess
 from weightline.origin import bucket, layout
 from weightline.origin.server import StandIn
 from weightline.origin.store import Origin
 from weightline.records.plans import FetchPlan, Route
-from weightline.transfer import stripe_machine
+from weightline.records.reasons import Code, WeightlineError
+from weightline.transfer import origin_refusal, stripe_machine
 from weightline.transfer.origin_source import LEAST_PART_BYTES, PACED_AHEAD_S, PART_S, OriginSource
 
 
@@ -41,6 +42,27 @@ async def test_a_request_that_hangs_is_made_again_without_an_error(
     assert not first.acquire(blocking=False)
     assert await rig.origin_sent() < 1.25 * model.manifest.bytes
     released.set()
+
+
+async def test_a_machine_learns_with_no_fetch_that_the_origin_answers_it_again(
+    rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(origin_refusal, "ASK_EVERY_S", 0.05)
+    machine, refusals = await rig.machine(), []
+    reader = machine.transfers.context.origin_reader
+
+    def refuse(*arguments: Any) -> NoReturn:
+        refusals.append(arguments)
+        raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "Connection refused")
+
+    with monkeypatch.context() as outage:
+        outage.setattr(reader.origin, "read", refuse)
+        fetch = machine.fetch(model, FetchPlan())
+        await until(lambda: refusals)
+        await fetch.close()
+        by_the_fetch = len(refusals)
+        await until(lambda: len(refusals) > by_the_fetch + 2 and reader.refusal.lasts)
+    await until(lambda: not reader.refusal.lasts)
 
 
 async def test_paced_reads_keep_to_their_rate_in_small_requests(

@@ -160,6 +160,7 @@ class Tick(Data):
     flows: tuple[Flow, ...] = ()
     found_bytes: dict[int, int] = {}
     """By job: how much of each fetch's progress was in its files already."""
+    origin_refuses: bool = False
 
 
 class DiskScanned(Data):

@@ -107,6 +107,7 @@ class AgentState:
         self._caches: tuple[tuple[str, str], ...] = ()
         self._fetched_bytes = self.wire_bytes = 0
         self._flows: tuple[Flow, ...] = ()
+        self._origin_refuses = False
         self._sequence = 0
         self._verify_asked_at = -inf
         self._versions: tuple[str, ...] = ()
@@ -209,6 +210,7 @@ class AgentState:
             flows=self._flows,
             read_bytes_per_s=self.verifier.read_bytes_per_s,
             slow_disk=self.store.health.slow,
+            origin_refuses=self._origin_refuses,
             lost_at_origin=self.store.last_copies.lost(),
             lost_files=self.store.last_copies.lost_files(),
             remains=self._remains,
@@ -275,7 +277,7 @@ class AgentState:
                 self.custodian.progressed(event.done_bytes, now)
                 self.store.leases.orders_were_current_at(now - event.orders_age_s)
                 self._fetched_bytes, self.wire_bytes = event.fetched_bytes, event.wire_bytes
-                self._flows = event.flows
+                self._flows, self._origin_refuses = event.flows, event.origin_refuses
                 self.holdings.orders_age_s = event.orders_age_s
             case events.Booted():
                 self.holdings.boot(event, now)

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.support.policy.planning import GB, Bench
+from weightline.policy.planner.index.refusals import DOUBT_S
 from weightline.records.plans import FetchDetail, StripeState
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase, Report
@@ -14,7 +15,7 @@ def hear(bench: Bench, machine: str, version: str, is_refused: bool = True) -> N
     detail = FetchDetail(("origin",), (StripeState(GB, origin_fails=is_refused),))
     work = CopyWork(version, Phase.FETCHING, 0, 10 * GB, 0.0, DENIED, detail)
     work = work if is_refused else CopyWork(version, Phase.FETCHING, GB, 10 * GB, GB, None, detail)
-    bench.planner.heard(Report(machine, 1, 1, 0, 0, work=(work,)), bench.now)
+    bench.planner.heard(Report(machine, 1, 1, 0, 0, work=(work,), origin_refuses=is_refused), bench.now)
 
 
 def refused_start():
@@ -32,7 +33,7 @@ def test_another_machine_fetches_for_a_start_that_cannot_move_and_status_names_t
     (other,) = bench.fetching("a:1") - {"m0"}
     assert not bench.planner.notices(bench.now)
     bench.hold(other, "a:1")
-    (notice,) = bench.planner.notices(bench.now)
+    (notice,) = bench.planner.notices(bench.now + DOUBT_S)
     assert notice.startswith("m0 could not read the origin (it answered 403")
     assert not bench.planner.notices(bench.now + 601)
 
@@ -53,7 +54,16 @@ def test_an_outage_is_blamed_on_no_machine_whichever_fetch_ends_first(first):
         bench.start("a:1", machine=other)
     for machine in other, "m19":
         bench.hold(machine, "a:1")
+    assert not bench.planner.notices(bench.now + DOUBT_S)
+
+
+def test_nor_if_another_fetch_began_as_the_outage_ended():
+    bench, _ = refused_start()
+    (other,) = bench.fetching("a:1") - {"m0"}
+    bench.hold(other, "a:1")
     assert not bench.planner.notices(bench.now)
+    bench.planner.heard(Report("m0", 1, 2, 0, 0), bench.now + 4)
+    assert not bench.planner.notices(bench.now + DOUBT_S)
 
 
 def test_that_fetch_ends_with_the_start():

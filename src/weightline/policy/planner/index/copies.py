@@ -269,7 +269,7 @@ class CopyIndex:
         if version not in host.held:
             host.called_off.add(version.name)
         elif version.holders == host.bit:  # A quick fetch shows in no report.
-            self.refusals.served(fetch)
+            self.refusals.served(fetch, now)
         self._reindex_fetches(host)
 
     def _reindex_fetches(self, host: MachineEntry) -> None:
@@ -318,6 +318,8 @@ class CopyIndex:
         if report.slow_disk != last.slow_disk:
             self.fleet.slow_disks ^= host.bit
             self.dirty_versions |= dict.fromkeys(host.fetches)
+        if last.origin_refuses and not report.origin_refuses:
+            self.refusals.forget(host)
         if (custody := report.custody) != last.custody:
             self.fleet.set_room(host, "ready", custody.ready_bytes if custody else None)
             self.fleet.set_room(host, "shared", custody.shared_bytes if custody else None)

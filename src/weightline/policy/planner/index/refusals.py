@@ -8,6 +8,8 @@ from weightline.records.reports import CopyWork
 
 MEMORY_S = 600.0
 MAX_NAMED = 5
+DOUBT_S = 12.0
+"""By then a machine has tried the origin again, and has said so if an outage was all that stopped it."""
 
 
 class Refusals:
@@ -16,7 +18,8 @@ class Refusals:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
         self._latest: dict[MachineEntry, tuple[Fetch, str, float]] = {}
-        self._at_fault: set[MachineEntry] = set()
+        self._outdone_at: dict[MachineEntry, float] = {}
+        """When another machine first read what this one was waiting for."""
 
     def hear(self, fetch: Fetch, work: CopyWork, now: float) -> None:
         host, detail, reason = fetch.host, work.detail, work.reason
@@ -28,16 +31,16 @@ class Refusals:
                 self._fleet.refused |= host.bit
         elif self._latest and detail and detail.sources == ("origin",) and work.bytes_per_s:
             self.forget(host)
-            self.served(fetch)
+            self.served(fetch, now)
 
-    def served(self, fetch: Fetch) -> None:
-        """Those that wait for the same version are at fault, unless this one waited too, as in an outage."""
-        if not fetch.was_stranded:
-            waiting = fetch.version.fetches
-            self._at_fault |= {host for host, (its, _, _) in self._latest.items() if waiting.get(host) is its}
+    def served(self, fetch: Fetch, now: float) -> None:
+        """Those that wait for the same version are in doubt, unless this one waited too, as in an outage."""
+        for host, (its, _, _) in () if fetch.was_stranded else self._latest.items():
+            if fetch.version.fetches.get(host) is its:
+                self._outdone_at.setdefault(host, now)
 
     def forget(self, host: MachineEntry) -> None:
-        self._at_fault.discard(host)
+        self._outdone_at.pop(host, None)
         self._latest.pop(host, None)
         self._fleet.refused = without(self._fleet.refused, host.bit)
 
@@ -47,7 +50,11 @@ class Refusals:
 
     def notices(self, now: float) -> list[str]:
         self.expire(now)
-        found = sorted((host.name, self._latest[host][1]) for host in self._at_fault if host.usable)
+        found = sorted(
+            (host.name, self._latest[host][1])
+            for host, at in self._outdone_at.items()
+            if host.usable and host.report.origin_refuses and now >= at + DOUBT_S
+        )
         named = ", ".join(name for name, _ in found[:MAX_NAMED]) + (" and more" if found[MAX_NAMED:] else "")
         return [
             f"{named} could not read the origin ({message}), although other machines could; "
