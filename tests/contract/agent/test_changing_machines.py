@@ -69,7 +69,7 @@ def test_an_unreadable_process_vouches_for_no_stranger_on_the_port(monkeypatch, 
 
         monkeypatch.setattr(os, "listdir", refusing)
         monkeypatch.setattr(probes, "descendants", lambda _: [server.pid])
-        failure = probe._check_owner(0)
+        failure = probe._check_owner(0, "127.0.0.1")
     server.communicate(b"\n")
     assert (failure is not None) == (holder == "a stranger")
 
@@ -88,10 +88,26 @@ def test_nor_for_a_stranger_that_is_as_unreadable(monkeypatch):
 
     monkeypatch.setattr(os, "listdir", refusing)
     monkeypatch.setattr(probes, "descendants", lambda parent: [parent])
-    failures = [probe._check_owner(each.pid) for each in (server, stranger)]
+    failures = [probe._check_owner(each.pid, "127.0.0.1") for each in (server, stranger)]
     for each in (server, stranger):
         each.communicate(b"\n")
     assert [failure is not None for failure in failures] == [True, False]
+
+
+@pytest.mark.parametrize(("listen", "is_refused"), [("127.0.0.1", False), ("0.0.0.0", True)])
+async def test_a_program_on_the_same_port_of_another_address_is_no_stranger(monkeypatch, listen, is_refused):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        waiting = [sys.executable, "-c", "input()"]
+        server = subprocess.Popen(waiting, stdin=subprocess.PIPE, pass_fds=[listener.fileno()])
+    network = ports.ServerNetwork("127.0.0.1", False)
+    await network.track()
+    network._addresses = ports.Addresses(listen, "127.0.0.1")
+    monkeypatch.setattr(probes, "descendants", lambda parent: [parent])
+    with socket.create_server(("127.77.0.9", port)):
+        failure = await probes.Probe(network, port, None).check(server.pid)
+    server.communicate(b"\n")
+    assert (failure is not None) == is_refused
 
 
 def test_an_import_reads_each_file_of_the_right_size_once_and_shows_no_progress_for_it(tmp_path, monkeypatch):

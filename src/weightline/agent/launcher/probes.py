@@ -6,6 +6,7 @@ import os
 import socket
 import time
 from contextlib import suppress
+from ipaddress import ip_address
 from itertools import islice
 from typing import NamedTuple
 
@@ -43,7 +44,7 @@ class Probe:
 
     async def check(self, parent: int | None) -> Failure | None:
         """The listener must descend from `parent`, if given. Raises OSError if the agent cannot tell."""
-        address = (await self._host.addresses()).probe
+        listen, address = await self._host.addresses()
         where = endpoint(address, self._port)
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
@@ -61,7 +62,7 @@ class Probe:
             return self._refusal[1]
         if parent is None or self._still_listens():
             return failure
-        return await in_thread("probe", self._check_owner, parent) or failure
+        return await in_thread("probe", self._check_owner, parent, listen) or failure
 
     async def _ask(self, address: str) -> Failure | None:
         reader, writer = await asyncio.open_connection(address, self._port)
@@ -96,10 +97,13 @@ class Probe:
             return self._own_socket is not None and _held_by(self._own_socket[0]) == self._own_socket[1]
         return False
 
-    def _check_owner(self, parent: int) -> Failure | None:
-        listeners = sockets.listeners(self._port)
+    def _check_owner(self, parent: int, listen: str) -> Failure | None:
+        found = sockets.listeners(self._port)
+        listeners = {name: each for name, each in found.items() if _may_overlap(each.address, listen)}
+        if not listeners:
+            return Failure(f"nothing listens on port {self._port} any more")
         addresses = [listener.address for listener in listeners.values()]
-        if listeners and not is_loopback(self._host.name) and all(map(is_loopback, addresses)):
+        if not is_loopback(self._host.name) and all(map(is_loopback, addresses)):
             return Failure(f"port {self._port} is open only on loopback, so other machines cannot reach it")
         strangers, unreadable_users = set(listeners), set()
         for pid in descendants(parent):
@@ -107,15 +111,24 @@ class Probe:
                 unreadable_users.add(user_of(pid))
             for path, held in descriptors or ():
                 strangers.discard(held)
-                if listeners and not strangers:
+                if not strangers:
                     self._own_socket = path, held
                     return None
         # An unreadable process may hold what its user opened, if nobody else is seen with that.
-        if strangers and all(listeners[name].user in unreadable_users for name in strangers):
+        if all(listeners[name].user in unreadable_users for name in strangers):
             everyones = (held for pid in pids() for _, held in _descriptors(pid) or ())
             if strangers.isdisjoint(everyones):
                 return None
         return Failure(f"a program that is no part of the server has taken port {self._port}")
+
+
+def _may_overlap(*addresses: str) -> bool:
+    """A program on the same port of another address gets none of a server's connections."""
+    try:
+        one, other = map(ip_address, addresses)
+    except ValueError:  # The name `localhost` stands for several.
+        return True
+    return one == other or one.is_unspecified or other.is_unspecified
 
 
 def _descriptors(pid: int) -> list[tuple[str, str]] | None:
