@@ -13,7 +13,7 @@ from random import Random
 import psutil
 import pytest
 
-from tests.support.agent.loop_disk import can_mount, drop_cache, loop_disk, page_out
+from tests.support.agent.loop_disk import can_mount, drop_cache, held_in_memory, loop_disk, page_out
 from tests.support.clusters.local import eventually
 from weightline.agent import kernel
 from weightline.agent.store import files, mapper, page_references, rereading
@@ -110,9 +110,11 @@ def test_a_file_of_which_a_page_left_before_the_lock_does_not_count_as_locked(su
 
 def test_a_page_that_was_only_moved_before_the_lock_is_proved_again(subject):
     subject.check()
-    assert subject.is_right_under_pressure()
-    assert subject.mapped.refresh() and subject.mapped.lost_bytes
-    assert PageLock(1, {1: subject.mapped}).take() == (1,)
+    page_out(subject.mapper.pid, "weights")
+    # Pages that no process maps may leave memory at any time, and then the lock is rightly refused.
+    with held_in_memory(subject.path):
+        assert subject.mapped.refresh() and subject.mapped.lost_bytes
+        assert PageLock(1, {1: subject.mapped}).take() == (1,)
     subject.rot()
     assert subject.is_right_under_pressure()
 

@@ -103,6 +103,17 @@ def drop_cache(*paths: Path) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+@contextmanager
+def held_in_memory(path: Path) -> Iterator[None]:
+    """Reads the file in, and keeps the kernel from reclaiming, moving or splitting its pages."""
+    with ExitStack() as pipes, open(path, "rb", buffering=0) as file:
+        while file.tell() < path.stat().st_size:
+            for end in (ends := os.pipe()):
+                pipes.callback(os.close, end)
+            os.splice(file.fileno(), ends[1], fcntl.fcntl(ends[1], fcntl.F_SETPIPE_SZ, 1 << 20))
+        yield
+
+
 def page_out(pid: int, name: str) -> None:
     """Has the kernel reclaim what that process has mapped of the files with this name."""
     libc, process_madvise, page_out_advice = ctypes.CDLL(None), 440, 21
