@@ -80,7 +80,7 @@ class Revoked(Data, tag="revoked"):
     proof: bytes = b""
     """`added`, as a controller has signed it."""
     packed: bool = False
-    """`added` is left out, since `proof` has it as `PackedKeys`. It needs `AGEING_LEVEL`."""
+    """`added` is left out, since `proof` has it as `PackedKeys`."""
 
 
 class PackedKeys(Data, tag="packed_keys"):

@@ -29,12 +29,12 @@ ERRANDS_LEVEL = 5
 """That of 0.9.0, from which the catalog records what each machine was told to fetch."""
 AGEING_LEVEL = 5
 """That of 0.9.0, which packs revocations, lets their records lapse, and supplements the lasting facts."""
-LEAST_LEVEL = 4
-"""That of 0.8.0, the oldest release that may run beside this one. A lower format is raised to it."""
+LEAST_LEVEL = 5
+"""That of 0.9.0, the oldest release that may run beside this one. A lower format is raised to it."""
 
 
 def too_old(node: str) -> str:
-    return f"{node} is of a release before 0.8.0, which cannot run beside this one; upgrade it"
+    return f"{node} is of a release before 0.9.0, which cannot run beside this one; upgrade it"
 
 
 def require_format(catalog_format: int, needed: int, feature: str) -> None:

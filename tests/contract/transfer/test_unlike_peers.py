@@ -22,7 +22,7 @@ async def model(rig: Rig) -> Model:
 
 @pytest.fixture(scope="module")
 def release(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    return build("0.8.0", tmp_path_factory.mktemp("release"))
+    return build("0.9.0", tmp_path_factory.mktemp("release"))
 
 
 @pytest.mark.parametrize("encrypt", [True, False])

@@ -10,7 +10,7 @@ from weightline.etcd.restored_deployments import late_recalls
 from weightline.policy.agent.wishes import Wishes
 from weightline.records import commands
 from weightline.records.deployments import DeploymentChanges
-from weightline.records.levels import LEAST_LEVEL
+from weightline.records.levels import STANDBYS_LEVEL
 from weightline.records.starts import StartSpec
 
 either_agents = pytest.mark.parametrize("old_agents", [False, True])
@@ -515,7 +515,7 @@ def test_the_limit_of_standbys_outlasts_a_wish_from_which_the_last_release_has_d
     unheard = Wishes.unheard
     monkeypatch.setattr(Wishes, "unheard", lambda self: tuple(replace(w, standby=0) for w in unheard(self)))
     if not was_upgraded:
-        monkeypatch.setattr(restores, "SPEC", replace(restores.SPEC, level=LEAST_LEVEL))
+        monkeypatch.setattr(restores, "SPEC", replace(restores.SPEC, level=STANDBYS_LEVEL - 1))
     fleet = serving(1)
     fleet.change(standby=2)
     backup = fleet.back_up()

@@ -24,6 +24,7 @@ RELEASES = {
     "0.6.0": "4b9c9a41",
     "0.7.0": "cb65bce4",
     "0.8.0": "86706088",
+    "0.9.0": "dbfaca2d",
 }
 MACHINES = ("gpu1", "gpu2")
 FILES = {"a.bin": 9_000_000, "shards/b.bin": 200_000, "notes.txt": 100, "empty": 0, ".hidden/key": 40}

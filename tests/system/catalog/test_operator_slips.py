@@ -54,14 +54,14 @@ async def test_a_restore_in_an_upgrade_keeps_the_format_that_all_can_read(replic
 
     await replicas.write(note("w"))
     newer, catalog = await back_up(replicas), replicas.catalogs["c0"]
-    blocks = backup.write_backup(replace(backup.check_backup(newer), format=4), pages())
+    blocks = backup.write_backup(replace(backup.check_backup(newer), format=5), pages())
     (older := newer.with_name("older")).write_bytes(b"".join([block async for block in blocks]))
-    replicas.catalogs["c2"].replica.rejoin.update(level=4)
-    await until(lambda: catalog.replica.rejoin.recent(monotonic())["c2"].level == 4)
+    replicas.catalogs["c2"].replica.rejoin.update(level=5)
+    await until(lambda: catalog.replica.rejoin.recent(monotonic())["c2"].level == 5)
     with pytest.raises(WeightlineError, match="first upgrade c2"):
         await operations.restore(catalog, newer, catalog.generation, ())
     await operations.restore(catalog, older, catalog.generation, ())
-    assert catalog.format == 4
+    assert catalog.format == 5
 
 
 @pytest.mark.parametrize("free", [0, 100_000_000])

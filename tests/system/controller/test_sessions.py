@@ -4,7 +4,6 @@ import asyncio
 from contextlib import closing
 
 from msgspec import msgpack
-from msgspec.structs import replace
 
 from tests.support.agent.scene import SPEC
 from tests.support.clusters.local import eventually, publish
@@ -12,7 +11,6 @@ from tests.support.clusters.sessions import call, next_of
 from weightline.controller.sessions.agents import CROWD
 from weightline.net.pki.identity import Signed
 from weightline.protocol.messages import Heartbeat, Hello, PackedKeys, Revoked, Welcome
-from weightline.records.levels import LEAST_LEVEL
 from weightline.records.machines import Inventory
 from weightline.records.orders import Orders
 from weightline.records.reports import Holding, Phase, Report
@@ -81,9 +79,6 @@ async def test_an_agent_is_told_of_each_revocation_once(up):
         assert whole == Revoked(change.digest, whole=True, proof=whole.proof, packed=True)
         keys = msgpack.decode(msgpack.decode(whole.proof, type=Signed).content, type=PackedKeys).keys
         assert list(keys) == list(zip(("m0", "m1"), told, strict=True))
-        new.send(Hello("process", 0, 0, replace(SPEC, level=LEAST_LEVEL), 0))
-        whole = await next_of(to_new, Revoked)
-        assert whole.proof and whole == Revoked(change.digest, tuple(told), whole=True, proof=whole.proof)
 
 
 async def test_echoes_say_crowded_only_while_many_agents_arrive(up):

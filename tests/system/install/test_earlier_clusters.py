@@ -49,7 +49,7 @@ def test_a_stopped_cluster_opens_whole(old: RealCluster) -> None:
 
     eventually(lambda: stored(old) == before)
     assert (inodes(old), server_ids(old)) == (files, servers)
-    eventually(lambda: stored_formats(old) == {5})
+    eventually(lambda: stored_formats(old) == {6})
     assert "forgotten" in old.failure("sold")
     with old.client() as client:
         assert sorted(each.id for each in client.start("idle:1", 2, key="first")) == sorted(first)

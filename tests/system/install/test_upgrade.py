@@ -1,4 +1,4 @@
-"""A cluster of 0.8.0 is upgraded node by node, and nodes of an earlier release are refused."""
+"""A cluster of 0.9.0 is upgraded node by node, and nodes of an earlier release are refused."""
 
 import json
 import shutil
@@ -30,7 +30,7 @@ from weightline.records.reasons import WeightlineError
 
 @pytest.fixture(scope="module")
 def release(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    return build("0.8.0", tmp_path_factory.mktemp("release"))
+    return build("0.9.0", tmp_path_factory.mktemp("release"))
 
 
 @pytest.fixture
@@ -76,7 +76,7 @@ def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
 
     old.release = None
     for surge, name in enumerate(old.controllers, 1):
-        assert stored_formats(old) == {4}
+        assert stored_formats(old) == {5}
         old.stop(name)
         old.start("controller", name)
         old.await_voters()
@@ -86,7 +86,7 @@ def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
         assert (scaled["max_surge"], scaled["replicas"], scaled["gpus"]) == (surge, 2, 3)
         assert ids_under_the_first_key(old) == first
         check_it_serves(old, "idle:1")
-    eventually(lambda: stored_formats(old) == {5})
+    eventually(lambda: stored_formats(old) == {6})
     old.stop("gpu1")
     old.start("agent", "gpu1", "--label", "site=b")
     eventually(lambda: stored(old)["machines"][0][2:] == ["ready", 4, {"site": "b"}])
@@ -106,13 +106,13 @@ def test_a_rolling_upgrade_and_an_old_backup(old: RealCluster) -> None:
 
 
 def test_nodes_of_an_earlier_release_are_refused_by_name(tmp_path: Path) -> None:
-    earlier = build("0.7.0", tmp_path)
+    earlier = build("0.8.0", tmp_path)
     with real_cluster(release=earlier) as cluster:
         cluster.release = None
         cluster.stop("c0")
         cluster.start("controller", "c0")
         for other in ("c1", "c2"):
-            eventually(lambda o=other: f"controller {o} is of a release before 0.8.0" in cluster.log("c0"))
+            eventually(lambda o=other: f"controller {o} is of a release before 0.9.0" in cluster.log("c0"))
         with cluster.client() as client:
             eventually(lambda: client.cluster().leader in ("c1", "c2"))
             cluster.run("publish", "kept:1", write_model(tmp_path / "m", {"a.bin": 100}, "kept:1"))
@@ -127,7 +127,7 @@ def test_nodes_of_an_earlier_release_are_refused_by_name(tmp_path: Path) -> None
 
         cluster.release = earlier
         cluster.join("gpu1")
-        assert "the agent of gpu1 is of a release before 0.8.0" in cluster.failure("gpu1")
+        assert "the agent of gpu1 is of a release before 0.9.0" in cluster.failure("gpu1")
 
 
 def test_an_old_agent_starts_servers_between_the_install_and_its_restart(

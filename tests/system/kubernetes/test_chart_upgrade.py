@@ -10,16 +10,12 @@ from lightkube.resources.core_v1 import Pod
 
 from tests.support.clusters.local import eventually
 from tests.support.clusters.releases import build
-from tests.support.kubernetes.installed_chart import CHART, Installation, container_pod, empty_cluster
+from tests.support.kubernetes.installed_chart import CHART, Installation, empty_cluster
 from tests.support.kubernetes.kubelet import BUILT_ARCHIVE, CHART_IMAGE, NODE, image_of
 from tests.support.kubernetes.pod_steps import (
-    await_eviction,
-    crash,
     kill,
-    rot,
     run_pod,
     seen_by,
-    watch_for_wrong_bytes,
 )
 
 pytestmark = [
@@ -44,14 +40,14 @@ def change_chart(site: Installation, *words: object) -> None:
 
 
 @contextmanager
-def installed(folder: Path, **more: object) -> Iterator[Installation]:
-    release = build("0.8.0", folder)
+def installed(folder: Path) -> Iterator[Installation]:
+    release = build("0.9.0", folder)
     with empty_cluster(1, release=release) as site:
         site.node.add_image(image_of(site.node.box, OLD_IMAGE, release))
         site.cluster.start("controller", "c0")
         site.cluster.await_voters()
         values = {"controllers": [site.cluster.host("c0")], "allowedVersions": {"default": ["*"]}}
-        site.install(folder / "deploy/helm/weightline", image=OLD_IMAGE, **values, **more)
+        site.install(folder / "deploy/helm/weightline", image=OLD_IMAGE, **values)
         site.cluster.await_ready(NODE)
         yield site
 
@@ -76,36 +72,5 @@ def test_a_plain_rollback_to_the_last_release_leaves_pods_able_to_restart_and_to
         change_chart(site, "rollback", "weightline", 1)
         assert site.node.processes("older") == running
         for name in hashes:
-            restart_and_check(site, name, hashes[name])
-        delete_every_pod(site)
-
-
-def test_pods_that_ran_with_plain_mounts_are_guarded_after_an_upgrade(tmp_path: Path) -> None:
-    with installed(tmp_path, node={"plainMounts": True}) as site:
-        hashes = {name: run_pod(site, name) for name in ("steady", "rotten", "missed")}
-        (container,) = container_pod("partial", "ok/steady:1")["containers"]
-        container["volumeMounts"][0]["subPath"] = "shards"
-        site.create("partial", "ok/steady:1", containers=[container])
-        site.checked("partial")
-        running, pins = site.node.processes("steady"), site.pins("ok/steady:1")
-
-        rot(site, "missed")
-        site.plane.kubectl("delete", "csidriver", "weightline")  # As the guide says, for PersistentVolumes.
-        change_chart(site, *UPGRADE, "--set=node.plainMounts=false")
-
-        assert "Persistent" in site.plane.kubectl("get", "csidriver", "weightline")
-        assert (site.node.processes("steady"), site.pins("ok/steady:1")) == (running, pins)
-        assert seen_by(site, "steady") == hashes["steady"]
-        await_eviction(site, "missed")
-        kill(site, "partial")
-        rot(site, "rotten")
-        crash(site, "rotten")
-        eventually(
-            lambda: watch_for_wrong_bytes(site, "rotten", hashes["rotten"]) and not site.pins("ok/rotten:1")
-        )
-        hashes["newer"] = run_pod(site, "newer")
-
-        assert site.node.processes("steady") == running
-        for name in ("steady", "newer"):
             restart_and_check(site, name, hashes[name])
         delete_every_pod(site)

@@ -44,6 +44,6 @@ def test_credentials_of_any_one_length_are_packed(lengths, packed):
     for credential, name in names.items():
         revocations.note(Enrolment(name, None, revoked=(credential,)))
     revocations.update(0.0)
-    whole = revocations.whole(packed=True)
+    whole = revocations.whole()
     assert whole.packed == packed
     assert proved_by([whole.proof], bytes) == {(name, key) for key, name in names.items()}

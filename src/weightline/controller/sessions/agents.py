@@ -7,7 +7,6 @@ from collections import OrderedDict, deque
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cache
 from itertools import islice
 from typing import Any, cast
 
@@ -57,7 +56,7 @@ from weightline.records.commands import AdoptServers, ClaimPod, Command, DrainBy
 from weightline.records.custody import Custody, CustodyOrders
 from weightline.records.deadlines import Deadline
 from weightline.records.guidance import Guidance
-from weightline.records.levels import AGEING_LEVEL, ERRANDS_LEVEL, LEAST_LEVEL, too_old
+from weightline.records.levels import ERRANDS_LEVEL, LEAST_LEVEL, too_old
 from weightline.records.machines import Enrolment, Inventory, Machine
 from weightline.records.mirrors import Mirror
 from weightline.records.orders import Orders
@@ -100,7 +99,6 @@ class _Session:
     process_id: str = ""
     called_s: float = math.inf
     incarnation: int = 0
-    level: int = 0
     orders: Orders | None = None
     custody: CustodyOrders | None = None
     """As last worked out. It changes far less often than the starts do."""
@@ -343,12 +341,9 @@ class AgentSessions:
     def _announce_revocations(self) -> None:
         awaits_facts = self._catalog.state.deleted_deployments.awaits_facts
         if change := self.revocations.update(self._clock.now(), awaits_facts):
-            framed = cache(lambda packed: frame(self.revocations.whole(packed) if change.whole else change))
+            framed = frame(change)
             for session in list(self._sessions.values()):
-                session.channel.send_framed(framed(self._may_pack(session)))
-
-    def _may_pack(self, session: _Session) -> bool:
-        return min(session.level, self._catalog.format) >= AGEING_LEVEL
+                session.channel.send_framed(framed)
 
     def _receive(self, session: _Session, message: FromAgent) -> None:
         active = self._sessions.get(session.name) is session
@@ -446,9 +441,9 @@ class AgentSessions:
         if earlier not in (None, session):
             earlier.channel.close()
         self._announce_revocations()
-        self._sessions[session.name], session.level = session, hello.spec.level
+        self._sessions[session.name] = session
         if hello.revoked_digest != self.revocations.digest or self.revocations.is_incomplete:
-            session.channel.send(self.revocations.whole(self._may_pack(session)))
+            session.channel.send(self.revocations.whole())
             session.owes_proofs = True
         session.incarnation = machine.incarnation
         self._mark_heard(session.name)

@@ -36,7 +36,7 @@ class Revocations:
     def __init__(self, sign: Callable[[bytes], bytes] = lambda _: b"") -> None:
         self.sign = sign
         self._names: dict[str, str] = {}
-        self._whole: dict[bool, Revoked] = {}
+        self._whole: Revoked | None = None
         self.listed: dict[str, None] = {}
         self.is_incomplete = False
         self._hash = 0
@@ -62,17 +62,19 @@ class Revocations:
         """The catalog no longer has them. They stay until they expire, since a restore may have lost them."""
         self._dropped.update(credentials)
 
-    def whole(self, packed: bool = False) -> Revoked:
-        if packed and packed not in self._whole:
-            with suppress(ValueError, WeightlineError):
-                keys = PackedKeys.of({each: self._names[each] for each in self.listed})
-                if proof := self.sign(msgpack.encode(keys)):
-                    self._whole[packed] = Revoked(self.digest, whole=True, proof=proof, packed=True)
-        if packed not in self._whole:
-            self._whole[packed] = Revoked(
-                self.digest, (*self.listed,), whole=True, proof=self._proof(self.listed)
-            )
-        return self._whole[packed]
+    def whole(self) -> Revoked:
+        self._whole = self._whole or self._packed()
+        self._whole = self._whole or Revoked(
+            self.digest, (*self.listed,), whole=True, proof=self._proof(self.listed)
+        )
+        return self._whole
+
+    def _packed(self) -> Revoked | None:
+        with suppress(ValueError, WeightlineError):
+            keys = PackedKeys.of({each: self._names[each] for each in self.listed})
+            if proof := self.sign(msgpack.encode(keys)):
+                return Revoked(self.digest, whole=True, proof=proof, packed=True)
+        return None
 
     def _proof(self, credentials: Iterable[str]) -> bytes:
         try:
@@ -100,11 +102,11 @@ class Revocations:
         for credential in (*added, *expired):
             self._hash ^= int.from_bytes(blake3(credential.encode()).digest(8))
         if is_incomplete != self.is_incomplete:
-            self.is_incomplete, self._whole = is_incomplete, {}
+            self.is_incomplete, self._whole = is_incomplete, None
             return self.whole()
         if not (added or expired):
             return None
-        self._whole = {}
+        self._whole = None
         return Revoked(self.digest, tuple(added), tuple(expired), proof=self._proof(added) if added else b"")
 
     def _matters(self, credential: str) -> bool:

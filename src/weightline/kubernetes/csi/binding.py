@@ -1,7 +1,6 @@
 """Read-only bind mounts of copies, for the paths that the kubelet names.
 
-The copy is mounted beside such a target, which is a link to the turnstile. A driver of 0.8.0 that ran with
-`plainMounts` has left targets that are the mount itself.
+The copy is mounted beside such a target, which is a link to the turnstile.
 """
 
 import ctypes
@@ -12,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from weightline.agent.kernel import check, exchange, libc
+from weightline.agent.kernel import check, libc
 from weightline.agent.launcher import hub_cache
 from weightline.agent.launcher.hub_cache import Entries
 from weightline.agent.pods.mounts import mount_id
@@ -23,7 +22,7 @@ _OPEN_TREE_CLONE = 1
 _CLONE_FS, _CLONE_NEWNS = 0x200, 0x20000
 _MOVE_MOUNT_F_EMPTY_PATH = 4
 _READ_ONLY_NOSUID_NODEV, _NOSUID_NODEV = 1 | 2 | 4, 2 | 4
-_MS_REMOUNT, _MS_REC, _MS_PRIVATE = 1 << 5, 1 << 14, 1 << 18
+_MS_REMOUNT, _MS_PRIVATE = 1 << 5, 1 << 18
 _MNT_DETACH, _UMOUNT_NOFOLLOW = 2, 8
 
 
@@ -71,15 +70,6 @@ def _attach(folder: str, seen_by: int, point: Path) -> None:
         os.close(tree)
 
 
-def relink(target: Path, link: Path) -> None:
-    """Makes a mounted target what `bind` would have made it, in one step, and disturbs no container."""
-    if mount_of(target) == target:
-        _beside(target).unlink(missing_ok=True)
-        _beside(target).symlink_to(link)
-        with ThreadPoolExecutor(1) as thread:
-            thread.submit(_swap_with_mount, target).result()
-
-
 def unbind(target: Path) -> None:
     """Removing the folder also ends the copies of the mount that other containers took when they started."""
     for path in _beside(target), target:
@@ -102,18 +92,6 @@ def _is_mount(path: Path) -> bool:
 def _unmount(point: Path) -> None:
     while _is_mount(point):
         check("umount", libc.umount2(bytes(point), _MNT_DETACH | _UMOUNT_NOFOLLOW))
-
-
-def _swap_with_mount(target: Path) -> None:
-    """A mount point can be renamed from a namespace where it is none, and its mounts elsewhere move with it.
-
-    Leaves this thread in such a namespace.
-    """
-    check("unshare", libc.unshare(_CLONE_FS | _CLONE_NEWNS))
-    check("mount", libc.mount(None, b"/", None, _MS_REC | _MS_PRIVATE, None))
-    _unmount(target)
-    if not exchange(str(target), str(_beside(target))):
-        raise OSError(errno.EOPNOTSUPP, "its file system cannot swap two names")
 
 
 def _clone_as_seen_by(process: int, folder: str) -> int:

@@ -58,10 +58,6 @@ class Checks:
         self._pods = kubelet_dir / "pods"
         self._readings: dict[Owner, _Readings] = {}
 
-    def begin(self, pod: Owner) -> None:
-        """A check that counts for no container."""
-        self._tasks.create_task(self._run(pod, _Request()))
-
     async def admit(self, pod: Owner, reader: int) -> None:
         """Raises OSError. A slow check goes on, so that the kubelet's next try can join it or rely on it."""
         now, verified_at, attempts = time.monotonic(), -inf, self._attempts(pod)

@@ -84,8 +84,6 @@ class Driver:
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._notes = Notes(kubelet_dir)
         self._checks = Checks(self._check, tasks, kubelet_dir)
-        for call in self._notes.mounted.values():
-            self._take_over(call)
 
     @property
     def has_mounts(self) -> bool:
@@ -146,17 +144,6 @@ class Driver:
                     if target not in self._locks and not Path(target).parent.exists():
                         await self.unpublish(target)
             await asyncio.sleep(SWEEP_EVERY_S)
-
-    def _take_over(self, call: volumes.Acquire) -> None:
-        """A mount that had no link gets one, and a check, since containers may have started on it."""
-        target = Path(call.target)
-        is_unchecked = binding.mount_of(target) == target
-        try:
-            binding.relink(target, self._link_for(call))
-        except OSError as error:
-            log.error("cannot take over the mount at %s: %s", target, error)
-        if is_unchecked:
-            self._checks.begin(call.owner)
 
     def _link_for(self, call: volumes.Acquire) -> Path:
         return self._turnstile / name_of(call.target)
