@@ -51,7 +51,7 @@ async def test_a_machine_learns_with_no_fetch_that_the_origin_answers_it_again(
     machine, refusals = await rig.machine(), []
     reader = machine.transfers.context.origin_reader
 
-    def refuse(*arguments: Any) -> NoReturn:
+    def refuse(*arguments: Any, **options: Any) -> NoReturn:
         refusals.append(arguments)
         raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "Connection refused")
 
