@@ -78,10 +78,15 @@ def _print(differences: list[Difference], dry_run: bool) -> None:
             old, new = (
                 written(side[name]) if name in side else "default" for side in (each.before, each.after)
             )
-            if old != new:
+            if old != new and name not in each.implied:
                 lines.append(f"    {name} = {new}" + f" (was {old})" * (each.action == "change"))
+        lines += (
+            f"    {name} = {new}, as its version says (was {old})"
+            for name, (old, new) in each.implied.items()
+        )
         if each.action == "change" and each.before == each.after:
             lines.append("    is set again, since the catalog was restored")
         lines += (f"    purges {version}" for version in each.purges)
+        lines += (f"    keeps {version} until another entry has it" for version in each.keeps)
     lines += ["This was a dry run, so nothing was changed."] * bool(lines and dry_run)
     print("\n".join(map(printable, lines)) or "Nothing differs.")

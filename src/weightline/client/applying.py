@@ -2,19 +2,28 @@
 
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from itertools import groupby
+from typing import TypeVar
 
 from msgspec.structs import replace
 
-from weightline.client.differences import AT_ONCE, Difference, Present
-from weightline.client.fleet_file import FIELDS, FleetFile
+from weightline.client.differences import Difference
+from weightline.client.fleet_file import FIELDS, Fields, FleetFile, Place, dotted
+from weightline.client.given_up import MAY_HAVE_LANDED
 from weightline.client.patience import Patience
+from weightline.client.present import AT_ONCE, Present
+from weightline.client.purges import named_by
 from weightline.client.rolls import release_of
 from weightline.records.attachment_views import AttachmentView
-from weightline.records.reasons import WeightlineError
+from weightline.records.deployments import ABSENT
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES
+from weightline.records.teams import OVER_QUOTA
 from weightline.records.views import DeploymentView, StartView
+
+T = TypeVar("T")
 
 _ORDER = ("-retain", "teams", "keep", "-attachments", "deployments", "attachments", "retain")
 """A rule goes before, and comes after, whatever spares a version from it. The other deletions come last."""
@@ -26,87 +35,195 @@ class Applying:
     def __init__(self, file: FleetFile, present: Present) -> None:
         self._file, self._present, self._client = file, present, present.client
         self._stopped: list[StartView] = []
-        self._made: list[Difference] = []
+        self._made: set[Place] = set()
+        self._doubtful: set[Place] = set()
+        self._withdrawn: set[Place] = set()
+        self._kept: set[str] = set()
+        """The versions that are kept only while they move between entries."""
 
     def make(self, differences: list[Difference]) -> None:
         """Stops at the first refusal."""
         # A deployment's attachments go with it, once its replicas have drained.
         deleted = {each.name for each in differences if (each.action, each.kind) == ("delete", "deployments")}
-        to_make = [each for each in differences if each.deployment not in deleted]
-        if any(each.kind != "retain" for each in to_make):
-            # A rule that changes must not purge by its old terms what the other changes stop sparing.
-            rules = [each for each in to_make if (each.action, each.kind) == ("change", "retain")]
-            to_make += (replace(each, action="delete") for each in rules)
-        to_make.sort(key=_stage)
+        to_make = sorted((each for each in differences if each.deployment not in deleted), key=_stage)
         try:
-            with ThreadPoolExecutor(AT_ONCE) as pool:
-                for _, stage in groupby(to_make, _stage):
-                    list(pool.map(self._make_one, stage))
+            self._hold_rules_off(differences)
+            for _, stage in groupby(to_make, _stage):
+                self._make_stage(list(stage), to_make)
+            self._stop_keeping(differences)
         except WeightlineError as error:
-            made = len(self._made)
-            message = f"{error}; {made} of {len(to_make)} changes were made, and `apply` again makes the rest"
+            with suppress(WeightlineError):
+                self._stop_keeping(differences)
+            message = f"{error}; {self._progress(len(to_make))}"
             raise WeightlineError(error.reason.code, message, error.reason.cause) from None
 
+    def _progress(self, total: int) -> str:
+        said = f"{len(self._made)} of {total} changes were made"
+        said += f", {len(self._doubtful)} more may have been" * bool(self._doubtful)
+        said += ", and `apply` again makes the rest"
+        for place in sorted(self._withdrawn - self._made):
+            said += f"; {dotted(place)} is withdrawn until then"
+        for version in sorted(self._kept):
+            said += f"; {version} stays kept, so afterwards run `weightline warm {version} --copies 0 --keep`"
+        return said
+
+    def _hold_rules_off(self, differences: list[Difference]) -> None:
+        """No rule may take what both the cluster and the file spare, however long the writes take."""
+        others = [each for each in differences if each.kind != "retain"]
+        for rule in differences if others else ():
+            if (rule.action, rule.kind) == ("change", "retain"):
+                with self._file.naming(rule.place):
+                    self._client.delete_retention(rule.name)
+                self._withdrawn.add(rule.place)
+        for version, place in {version: each.place for each in others for version in each.keeps}.items():
+            self._kept.add(version)
+            with self._file.naming(place):
+                self._client.warm(version, 1, keep=True)
+
+    def _stop_keeping(self, differences: list[Difference]) -> None:
+        """Ends the keeping of each version that has arrived at its new entry, or has not left its old one."""
+        arrived, left = set[str](), set[str]()
+        for each in differences:
+            arrived.update(named_by(each.place, each.after) if each.place in self._made else ())
+            if {each.place, each.place[:2]} & (self._made | self._doubtful):
+                left.update(each.keeps)
+        for version in sorted(self._kept - (left - arrived)):
+            self._client.warm(version, 0, keep=True)
+            self._kept.remove(version)
+
+    def _make_stage(self, stage: list[Difference], to_make: list[Difference]) -> None:
+        """Deployments are deleted early only for a write that their team's quota has refused."""
+        over_quota: list[Difference] = []
+
+        def try_one(change: Difference) -> None:
+            try:
+                self._make_one(change)
+            except WeightlineError as error:
+                if error.reason.cause != OVER_QUOTA:
+                    raise
+                over_quota.append(change)
+
+        with ThreadPoolExecutor(AT_ONCE) as pool:
+            list(pool.map(try_one, stage))
+            teams = tuple(f"{each.name.partition('/')[0]}/" for each in over_quota)
+            going = (each for each in to_make if (each.action, each.kind) == ("delete", "deployments"))
+            list(pool.map(self._make_one, [each for each in going if each.name.startswith(teams)]))
+            if over_quota:
+                self._wait_for_stops()
+            list(pool.map(self._make_one, over_quota))
+
     def _make_one(self, change: Difference) -> None:
+        if change.place not in self._made:
+            with self._file.naming(change.place):
+                try:
+                    self._write(change)
+                except WeightlineError as error:
+                    if error.reason.code in MAY_HAVE_LANDED:
+                        self._doubtful.add(change.place)
+                    raise
+            self._made.add(change.place)
+
+    def _write(self, change: Difference) -> None:
         client, name, after, is_deleted = self._client, change.name, change.after, change.action == "delete"
-        with self._file.naming(change.place):
-            if change.deployment:
-                self._present.attachments[change.place] = (
-                    client.detach(change.deployment, name)
-                    if is_deleted
-                    else client.attach(change.deployment, name, **after)
-                )
-            elif change.kind == "teams":
-                client.set_team(name, after.get("gpus"))
-            elif change.kind == "keep":
-                client.warm(name, after.get("copies", 0), keep=True, labels=after.get("labels"))
-            elif change.kind == "retain":
-                client.delete_retention(name) if is_deleted else client.retain(name, **after)
-            elif is_deleted:
-                self._stopped += client.delete_deployment(name)
-            else:
-                self._set_deployment(change)
-        self._made.append(change)
+        if change.deployment:
+            self._present.attachments[change.place] = (
+                client.detach(change.deployment, name)
+                if is_deleted
+                else client.attach(change.deployment, name, **after)
+            )
+        elif change.kind == "teams":
+            client.set_team(name, after.get("gpus"))
+        elif change.kind == "keep":
+            client.warm(name, after.get("copies", 0), keep=True, labels=after.get("labels"))
+        elif change.kind == "retain":
+            client.delete_retention(name) if is_deleted else client.retain(name, **after)
+        elif is_deleted:
+            self._stopped += self._as_planned(change, partial(client.delete_deployment, name))
+        else:
+            self._set_deployment(change)
 
     def _set_deployment(self, change: Difference) -> None:
-        """The count is sent only if the file has one, so that an autoscaler's write in between holds."""
+        """The count is sent only if the file has one, so that an autoscaler's or a machine's count holds."""
         before, after = change.before, change.after
         patch = {field: after.get(field) for field in FIELDS["deployments"] if field in {*before, *after}}
         for field, value in patch.items():
             if isinstance(before.get(field), dict):
                 patch[field] = dict.fromkeys(before[field]) | (value or {})
-        if before and "replicas" not in self._file.entries[change.place]:
-            del patch["replicas"]
-        patch = dict.fromkeys(("gpus", "machines", "same")) | patch  # They would outlast their version.
-        known, write = self._present.deployments, partial(self._client.update_deployment, change.name)
+        if "replicas" not in self._file.entries[change.place]:
+            patch.pop("replicas", None)
+        known = self._present.deployments
+        write = partial(self._client.update_deployment, change.name, create=not before, **patch)
         try:
-            known[change.name] = write(create=not before, **patch)
+            known[change.name] = self._as_planned(change, write)
         except WeightlineError as error:
             is_back = before and known[change.name].previous_version == after["version"]
-            if not (is_back and error.reason.cause == "no_previous_release"):
+            if is_back and error.reason.cause == "no_previous_release":
+                # The file was reverted to the release beside which its canary ran.
+                known[change.name] = self._as_planned(change, partial(write, canary=None))
+            elif not before and error.reason.code is Code.UNKNOWN_DEPLOYMENT:
+                # A leader of 0.9.0 does not know ABSENT, and needs a count.
+                known[change.name] = write(replicas=after.get("replicas", 0))
+            else:
                 raise
-            # The file was reverted to the release beside which its canary ran.
-            known[change.name] = write(create=False, **patch | {"canary": None})
+
+    def _as_planned(self, change: Difference, write: Callable[..., T]) -> T:
+        """Writes only to the deployment that the plan has shown. Its count may have changed since."""
+        etag = self._present.deployments[change.name].etag if change.before else ABSENT
+        while True:
+            try:
+                return write(if_match=etag)
+            except WeightlineError as error:
+                if error.reason.cause != "etag_mismatch":
+                    raise
+                now = self._client.get_deployment(change.name)
+                expected = map(_without_count, (change.before, change.after))
+                if now.etag == etag or _without_count(self._present.entry_of(now)) not in expected:
+                    message = "it has changed since the differences were shown"
+                    raise WeightlineError(Code.CONFLICT, message, error.reason.cause) from None
+                etag = now.etag
 
     def wait(self, on_poll: Callable[[DeploymentView | AttachmentView], None]) -> None:
-        """For all that the file has, changed or not. One list shows the many that have settled meanwhile."""
+        """For all that the file has, changed or not. Only what is read after the writes counts."""
         client, present, entries = self._client, self._present, self._file.entries
-        latest = present.deployments
-        for name, asked in present.deployments.items():
-            now = latest.get(name)
-            is_done = now and now.settled and release_of(now) == release_of(asked)
-            if ("deployments", name) in entries and not is_done:
-                with self._file.naming(("deployments", name)):
-                    client.wait_for_deployment(asked, on_poll=on_poll)
-                with Patience().through_outages():
-                    latest = {each.name: each for each in client.deployments()}
-        for place, attachment in present.attachments.items():
-            if place in entries or attachment.version is None:
-                with self._file.naming(place):
-                    client.wait_for_attachment(place[1], attachment, on_poll=on_poll)
+        if "deployments" in self._file.sections:
+            latest = None
+            for place in (place for place in entries if place[-2] == "deployments"):
+                # One list shows the many that have settled meanwhile.
+                latest = latest or _patiently(lambda: {each.name: each for each in client.deployments()})
+                asked, now = present.deployments[place[1]], latest.get(place[1])
+                if not (now and now.settled and release_of(now) == release_of(asked)):
+                    with self._file.naming(place):
+                        client.wait_for_deployment(replace(asked, settled=False, reason=None), None, on_poll)
+                    latest = None
+            self._wait_for_attachments(on_poll)
+        self._wait_for_stops()
+
+    def _wait_for_attachments(self, on_poll: Callable[[AttachmentView], None]) -> None:
+        present, entries = self._present, self._file.entries
+        awaited = {at: each for at, each in present.attachments.items() if at in entries or not each.version}
+        latest = _patiently(lambda: present.read_attachments({at[1] for at in awaited if at in entries}))
+        for place, asked in awaited.items():
+            with self._file.naming(place):
+                now = latest.get(place) if asked.version else asked
+                if not now or (now.version, now.replicas) != (asked.version, asked.replicas):
+                    raise WeightlineError(Code.CONFLICT, f"the attachment {asked.name} was changed meanwhile")
+                self._client.wait_for_attachment(place[1], now, on_poll=on_poll)
+
+    def _wait_for_stops(self) -> None:
         if self._stopped:
-            with client.tracker() as tracker:
+            with self._client.tracker() as tracker:
                 tracker.wait(self._stopped, ENDED_STATES)
+
+
+def _patiently(read: Callable[[], T]) -> T:
+    patience = Patience()
+    while True:
+        with patience.through_outages():
+            return read()
+
+
+def _without_count(entry: Fields) -> Fields:
+    return entry | {"replicas": None}
 
 
 def _stage(change: Difference) -> int:

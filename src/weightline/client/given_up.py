@@ -17,7 +17,7 @@ _CLOCK_CORRECTIONS = 2
 _LEAST_TRY_S = 1.0
 _SURELY_VOID_S = 60.0
 """Starts pile up in an outage, so their keys are dropped this long after their time."""
-_UNKNOWN = (Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE, Code.INTERNAL)
+MAY_HAVE_LANDED = (Code.CATALOG_UNAVAILABLE, Code.ORIGIN_UNAVAILABLE, Code.INTERNAL)
 _VOIDED = (Code.UNKNOWN_DEPLOYMENT, Code.KEY_CONFLICT)
 
 
@@ -52,7 +52,7 @@ class GivenUp:
         try:
             yield
         except BaseException as error:
-            if not isinstance(error, WeightlineError) or error.reason.code in _UNKNOWN:
+            if not isinstance(error, WeightlineError) or error.reason.code in MAY_HAVE_LANDED:
                 with self._lock:
                     self._keys[key] = is_start
             raise

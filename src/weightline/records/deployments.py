@@ -23,6 +23,8 @@ CRASH_LOOP = "crash_loop"
 """The cause while they end, time after time, soon after they have begun to serve."""
 UNKNOWN_AT_MOST_S = 30.0
 """After a restore. The leader waits for reports for half as long."""
+ABSENT = "absent"
+"""The `etag` of a deployment that does not exist."""
 
 
 class RollLimits(Data):
@@ -57,6 +59,14 @@ class Given(Data):
     @classmethod
     def in_spec(cls, spec: StartSpec) -> "Given":
         return cls(spec.gpus is not None, spec.machines is not None, spec.same)
+
+    def values_in(self, spec: StartSpec) -> dict[str, int | str]:
+        values: dict[str, int | str | None] = {
+            "gpus": spec.gpus if self.gpus else None,
+            "machines": (spec.machines or 1) if self.machines else None,
+            "same": spec.same or self.same,
+        }
+        return {name: value for name, value in values.items() if value is not None}
 
 
 class Release(Data):
@@ -180,6 +190,8 @@ class Deployment(Wish, tag="deployment"):
     """After a restore, a machine's wish of an earlier revision is known to be out of date."""
     named: tuple[str, ...] = ()
     """The fields that writes have named since the last restore. No machine's wish replaces those."""
+    count_is_floor: bool = False
+    """Its named count was not meant to stop any replica, so a machine's wish for more of them holds."""
     unknown_since: float = 0.0
     """When the catalog was restored, until the leader has heard which replicas run today."""
     adopted: bool = False
@@ -360,8 +372,8 @@ class DeploymentChanges(Data):
     reload: bool | UnsetType | None = UNSET
     standby: int | UnsetType | None = UNSET
 
-    def as_new(self, name: str) -> Desired:
-        if self.version is UNSET or self.replicas is UNSET:
+    def as_new(self, name: str, needs_count: bool = True) -> Desired:
+        if self.version is UNSET or (needs_count and self.replicas is UNSET):
             message = f"there is no deployment called {name}; a new one needs --version and --replicas"
             raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, message)
         return self.applied_to(Desired(name, StartSpec(self.version), 0, RollLimits(), 0.0), None)

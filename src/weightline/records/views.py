@@ -48,11 +48,13 @@ class Page(View, Generic[Item]):
     next: str | None = None
     """Pass it as `cursor` to get the next page. It is null on the last one."""
     notice: str | UnsetType = UNSET
-    """Sent if a filter names nothing, a verification left something out, or a `with` is not used."""
+    """Sent if a filter names nothing, the list may lack something, or a `with` is not used."""
     unanswered: tuple[str, ...] | UnsetType = UNSET
     """Sent for `site=all`: the sites whose items are missing."""
     unconfirmed: list[Item] | UnsetType = UNSET
     """Sent for endpoints: the replicas on silent machines. They count towards `limit`."""
+    incomplete: bool | UnsetType = UNSET
+    """Sent for deployments after a restore, while a machine may yet report some, or newer settings."""
 
 
 class Standing(OpenEnum):
@@ -636,6 +638,8 @@ class DeploymentView(View):
     """The version that `share-cache` last gave it. Only replicas like the one that made it begin with it."""
     restored: bool = False
     """The catalog was restored, and nobody has set this deployment again."""
+    given: dict[str, int | str] = {}
+    """The `gpus`, `machines` and `same` that a write has set. They stay when the version changes."""
 
 
 class ReleaseView(View):

@@ -9,7 +9,7 @@ from weightline.controller.recovery import _settings_in
 from weightline.etcd.restored_deployments import late_recalls
 from weightline.policy.agent.wishes import Wishes
 from weightline.records import commands
-from weightline.records.deployments import DeploymentChanges
+from weightline.records.deployments import ABSENT, DeploymentChanges
 from weightline.records.levels import STANDBYS_LEVEL
 from weightline.records.starts import StartSpec
 
@@ -524,3 +524,38 @@ def test_the_limit_of_standbys_outlasts_a_wish_from_which_the_last_release_has_d
     fleet.restore(backup)
     fleet.run(30)
     assert (fleet.chat.replicas, fleet.chat.standby) == (1 if was_upgraded else 2, 2)
+
+
+def restored_without_machines(fleet: Restores, backup: list) -> None:
+    fleet.cut = set(fleet.agents)
+    fleet.restore(backup)
+    fleet.run(1)
+
+
+@either_agents
+def test_a_deployment_that_is_made_again_with_no_count_keeps_its_replicas(old_agents):
+    fleet = Restores(old_agents=old_agents)
+    backup = fleet.back_up()
+    fleet.change(version="a:1", replicas=3)
+    before = fleet.servers()
+    restored_without_machines(fleet, backup)
+    assert not fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges("a:1"), True, (ABSENT,)))
+    fleet.cut = set()
+    fleet.run(60)
+    assert fleet.servers() == before and fleet.chat.replicas == 3
+
+
+@pytest.mark.parametrize(("counts", "left"), [([3], 4), ([3, 5], 5), ([2], 4), ([1], 1), ([1, 3], 3)])
+def test_a_count_that_was_raised_from_the_backups_stops_no_replica(counts, left):
+    fleet = serving(2)
+    backup = fleet.back_up()
+    fleet.change(replicas=4)
+    restored_without_machines(fleet, backup)
+    for count in counts:
+        change = commands.ChangeDeployment(
+            "chat", DeploymentChanges(replicas=count), False, (fleet.chat.etag,)
+        )
+        assert not fleet.submit(change)
+    fleet.cut = set()
+    fleet.run(60)
+    assert len(fleet.servers()) == fleet.chat.replicas == left

@@ -1,6 +1,8 @@
 """`apply` and `export` on a real cluster."""
 
 import json
+import threading
+from contextlib import nullcontext
 
 import pytest
 
@@ -202,7 +204,7 @@ def test_a_rule_says_what_it_would_purge_and_spares_what_the_file_needs(cluster,
     for tag in range(3):
         publish(cluster, f"run:{tag}", size=1000, warm=0)
     path = file('[retain.run]\nlast = 1\n[deployments.d]\nversion = "run:0"')
-    assert sorted(client.apply(path, dry_run=True)[0].purges) == ["run:0", "run:1"]
+    assert client.apply(path, dry_run=True)[0].purges == ("run:1",)
     client.apply(path)
     eventually(lambda: client.get_version("run:1").purged)
     assert not client.get_version("run:0").retired
@@ -241,3 +243,123 @@ def test_the_wait_fails_for_a_deployment_that_cannot_serve_even_if_nothing_diffe
     client.apply(path)
     with pytest.raises(WeightlineError, match=r"line 1, deployments.d: "):
         client.apply(path, wait=True)
+
+
+def test_a_count_that_the_file_lacks_comes_from_a_machine_that_reports_late(up, file, tmp_path):
+    cluster = up(controllers=1, machines=1)
+    client = cluster.client()
+    publish(cluster, "m:1", size=1000, warm=0)
+    generation = weightline_json("catalog", "backup", backup := tmp_path / "b", cluster=cluster)["generation"]
+    client.apply(path := file('[deployments.d]\nversion = "m:1"\nruntime = "pin"\ndrain_s = 0'))
+    client.wait_for_deployment(client.update_deployment("d", replicas=3), PATIENCE_S)
+    before = {each.id for each in client.endpoints("d")}
+    cluster.fault("cut", "m0")
+    weightline_json("catalog", "restore", backup, "--discard", generation, cluster=cluster)
+    eventually(lambda: weightline("apply", "-f", path, cluster=cluster).returncode == 0)
+    with pytest.raises(WeightlineError, match="may be missing"):
+        client.export()
+    cluster.fault("heal", "m0")
+    eventually(lambda: weightline("export", cluster=cluster).returncode == 0)
+    eventually(lambda: client.get_deployment("d").settled)
+    assert {each.id for each in client.endpoints("d")} == before
+
+
+@pytest.mark.parametrize("text", ['[deployments.d]\nversion = "m:2"', '[deployments.e]\nversion = "m:2"'])
+@pytest.mark.parametrize("name", "de")
+def test_no_write_goes_to_a_deployment_that_differs_from_the_one_shown(client, file, text, name):
+    client.apply(file('[deployments.d]\nversion = "m:1"'))
+    is_written = name == "d" or "deployments.e" in text
+    with pytest.raises(WeightlineError, match="has changed since") if is_written else nullcontext():
+        client.apply(file(text), prune=True, on_plan=lambda _: client.scale(name, "wide:1", 0))
+    assert client.get_deployment(name).version == "wide:1"
+
+
+def test_gpus_that_equal_the_default_stay_and_a_new_default_is_shown(cluster, client, file):
+    client.scale("set", "m:1", 0, gpus=1)
+    client.scale("unset", "m:1", 0)
+    shown = weightline("apply", "-f", file(client.export().replace("m:1", "wide:1")), cluster=cluster).stdout
+    assert [each.gpus for each in client.deployments()] == [1, 2]
+    assert shown.count("gpus") == shown.count("gpus = 2, as its version says (was 1)") == 1
+    client.apply(file('[deployments.unset]\nversion = "wide:1"\ngpus = 2'))
+    assert client.update_deployment("unset", version="m:1").gpus == 2
+
+
+@pytest.mark.parametrize(("gpus", "reloads"), [("gpus = 2", True), ("", False)])
+def test_reload_goes_by_the_gpus_that_the_replicas_get(client, file, gpus, reloads):
+    entry = f"[deployments.d]\nreload = true\n{gpus}\nversion = "
+    client.apply(file(f'{entry}"m:1"'))
+    (change,) = client.apply(file(f'{entry}"wide:1"'), dry_run=True)
+    assert ("reload" in change.after) is reloads
+
+
+@pytest.mark.parametrize("name", ["newrule", "oldrule"])
+def test_the_plan_lists_exactly_what_is_purged_once_the_file_lets_go(cluster, client, file, name):
+    for tag in range(7):
+        publish(cluster, f"{name}:{tag}", size=1000, warm=0)
+    rule, entry = (
+        f"[retain.{name}]\nlast = 1\n",
+        '[deployments.{}]\nruntime = "pin"\ndrain_s = 0\nversion = "{}:{}"\n',
+    )
+    stays = entry.format("twin", name, 5)
+    rest = (
+        stays + entry.format("gone", name, 0) + entry.format("gone2", name, 5) + entry.format("idle", name, 1)
+    )
+    rest += f'[keep."{name}:2"]\ncopies = 1\n'
+    for tag in (3, 4):
+        client.apply(file(rest + entry.format("rolls", name, tag) + "replicas = 1"), wait=True)
+    client.apply(file(rule * (name == "oldrule") + "[keep]"))
+    path = file(f"[keep]\n{rule}{stays}{entry.format('idle', name, 6)}{entry.format('rolls', name, 6)}")
+    plan = client.apply(path, prune=True, dry_run=True)
+    assert sorted(each for change in plan for each in change.purges) == [f"{name}:{tag}" for tag in range(4)]
+    assert client.apply(path, prune=True, wait=True) == plan
+    eventually(lambda: all(client.get_version(f"{name}:{tag}").purged for tag in range(4)))
+    assert not any(client.get_version(f"{name}:{tag}").retired for tag in (4, 5, 6))
+
+
+def test_no_rule_takes_versions_while_they_change_places(cluster, client, file, monkeypatch):
+    for tag in range(3):
+        publish(cluster, f"swap:{tag}", size=1000, warm=0)
+    text = '[retain.swap]\nlast = 1\n[deployments]\na.version = "swap:{}"\nb.version = "swap:{}"'
+    client.apply(file(text.format(0, 1)))
+    update, turn = client.update_deployment, threading.Lock()
+
+    def then_apply_the_rule(*arguments, **more):
+        with turn:
+            written = update(*arguments, **more)
+            assert not client.retain("swap", 1).purged
+        return written
+
+    monkeypatch.setattr(client, "update_deployment", then_apply_the_rule)
+    assert [each.keeps for each in client.apply(file(text.format(1, 0)))] == [("swap:0",), ("swap:1",)]
+    assert not any(shown.retired or shown.keep for shown in map(client.get_version, ("swap:0", "swap:1")))
+
+
+def test_a_write_whose_reply_is_lost_is_not_denied(client, file, monkeypatch):
+    def lose_the_reply(*_, **__):
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, "no controller could serve this")
+
+    monkeypatch.setattr(client, "update_deployment", lose_the_reply)
+    with pytest.raises(WeightlineError, match="0 of 1 changes were made, 1 more may have been"):
+        client.apply(file('[deployments.d]\nversion = "m:1"'))
+
+
+def test_the_wait_judges_attachments_by_what_follows_the_writes(client, file):
+    entry = '[deployments.d]\nversion = "m:1"\ndrain_s = 0\n'
+    client.apply(file(f'{entry}runtime = "plain"\nreplicas = 1'), wait=True)
+    entry += 'runtime = "web"\nattachments.sql.version = "lora:1"\n'
+    client.apply(file(f"{entry}replicas = 1"), wait=True)
+    entry += 'attachments.bad.version = "m:2"\n'
+    client.apply(file(f"{entry}replicas = 0"))
+    eventually(lambda: not client.get_attachment("d", "bad").wanted and client.get_deployment("d").settled)
+    with pytest.raises(WeightlineError, match=r"attachments\.bad"):
+        client.apply(file(f"{entry}replicas = 2"), wait=True)
+    assert client.get_deployment("d").serving == 2
+
+
+def test_a_deletion_goes_first_if_it_frees_the_quota_that_a_write_needs(client, file):
+    entry = (
+        '[deployments."ours/{}"]\nversion = "m:1"\nruntime = "pin"\nreplicas = 2\ngpus = {}\ndrain_s = 0\n'
+    )
+    client.apply(file("[teams.ours]\ngpus = 4\n" + entry.format("a", 1) + entry.format("b", 1)), wait=True)
+    client.apply(file(entry.format("a", 2)), prune=True)
+    assert [(each.name, each.gpus) for each in client.deployments()] == [("ours/a", 2)]

@@ -16,8 +16,10 @@ from weightline.client.calls.sites import SiteCalls
 from weightline.client.calls.starts import StartCalls
 from weightline.client.calls.teams import TeamCalls
 from weightline.client.calls.versions import VersionCalls
-from weightline.client.differences import Difference, Present, compare
+from weightline.client.differences import Difference, compare
 from weightline.client.fleet_file import SECTIONS, FleetFile, as_text
+from weightline.client.present import Present
+from weightline.client.purges import with_purges
 from weightline.records.attachment_views import AttachmentView
 from weightline.records.views import DeploymentView
 
@@ -56,7 +58,8 @@ class Client(
         `on_plan` gets them before anything is changed, and `on_poll` whatever is being waited for.
         """
         file = FleetFile("the input", sys.stdin.buffer.read()) if path == "-" else FleetFile(os.fspath(path))
-        on_plan(differences := compare(file, present := Present(self), prune, force))
+        present = Present(self)
+        on_plan(differences := with_purges(file, present, compare(file, present, prune, force)))
         if not dry_run:
             (applying := Applying(file, present)).make(differences)
             if wait:
@@ -64,8 +67,11 @@ class Client(
         return differences
 
     def export(self, *, replicas: bool = True) -> str:
-        """The file that describes the cluster. Without `replicas`, it leaves the counts to autoscalers."""
-        entries = Present(self).entries(SECTIONS)
+        """The file that describes the cluster. Without `replicas`, it leaves the counts to autoscalers.
+
+        After a restore it fails until every machine has reported, or has been declared dead.
+        """
+        entries = Present(self, whole=True).entries(SECTIONS)
         for place in () if replicas else entries:
             if place[-2] == "deployments":
                 del entries[place]["replicas"]

@@ -8,6 +8,7 @@ from weightline.client.calls.base import Params, segment
 from weightline.client.calls.starts import StartCalls
 from weightline.client.rolls import wait_until_settled
 from weightline.records import views
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import State
 from weightline.records.views import Page, StartView
 
@@ -113,14 +114,18 @@ class DeploymentCalls(StartCalls):
 
         return wait_until_settled(deployment, self.get_deployment, failed_at, timeout_s, on_poll)
 
-    def deployments(self) -> Iterator[views.DeploymentView]:
-        """Lists the deployments by name."""
-        return self._pages("/v1/deployments", Page[views.DeploymentView], {})
+    def deployments(self, *, whole: bool = False) -> Iterator[views.DeploymentView]:
+        """Lists the deployments by name. With `whole`, it fails while a restore leaves the list in doubt."""
+        for page in self._each_page("/v1/deployments", Page[views.DeploymentView], {}):
+            if whole and page.incomplete:
+                raise WeightlineError(Code.CONFLICT, f"{page.notice}", "release_unknown")
+            yield from page.items
 
     def get_deployment(self, name: str) -> views.DeploymentView:
         """Reads a deployment's desired state, and how far it has come."""
         return self.call("GET", f"/v1/deployments/{segment(name)}", views.DeploymentView)
 
-    def delete_deployment(self, name: str) -> list[StartView]:
+    def delete_deployment(self, name: str, *, if_match: str | None = None) -> list[StartView]:
         """Returns the replicas that it stops."""
-        return self._change("DELETE", f"/v1/deployments/{segment(name)}", Page[StartView]).items
+        path = f"/v1/deployments/{segment(name)}"
+        return self._change("DELETE", path, Page[StartView], if_match=if_match).items

@@ -11,6 +11,7 @@ from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.specs import spec_of
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
+from weightline.policy.needs import unheard_machine
 from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.records.commands import Asker, ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
@@ -64,7 +65,16 @@ async def list_deployments(api: Api, query: PageQuery, viewer: Viewer = WHOLE_FL
     _refuse_backups_releases(api, filter(viewer.owns, api.state.deployments))
     records = map(api.state.deployments.get, filter(viewer.owns, api.names.after(Deployment, after)))
     rendered = (api.render.deployment(record) for record in records if record)
-    return await api.pacer.page(rendered, query.limit, lambda deployment: deployment.name)
+    doubt = _doubt_of_list(api)
+    page = await api.pacer.page(rendered, query.limit, lambda deployment: deployment.name)
+    return replace(page, incomplete=True, notice=doubt) if doubt else page
+
+
+def _doubt_of_list(api: Api) -> str | None:
+    lost, doubt = api.state.deleted_deployments, "deployments may be missing or out of date after the restore"
+    if lost.restored and (machine := unheard_machine(api.state)):
+        return f"{doubt}, until {machine} reports or an operator declares it dead"
+    return f"{doubt}, until the machines have reported" if api.render.is_unknown(lost) else None
 
 
 @routes("GET /v1/deployments/{name}", "read", Lane.READ)
@@ -127,7 +137,8 @@ async def change_deployment(
 ) -> DeploymentView:
     """Change only the fields given. With `create`, a deployment that does not exist is made.
 
-    With an If-Match header, the answer is 412 unless it holds the deployment's present `etag`.
+    With an If-Match header, the answer is 412 unless it holds the deployment's present `etag`. That of one
+    which does not exist is `absent`, and with it a new deployment needs no `replicas`.
     """
     if query.create:
         check_deployment(name)

@@ -380,6 +380,7 @@ class Renderer:
             standby_reason=deployment.why_fewer_standbys,
             activations=deployment.activations,
             saved_s=round(deployment.saved_s, 3),
+            given=deployment.given.values_in(spec),
         )
 
     def releases(self, deployment: Deployment) -> Iterator[views.ReleaseView]:

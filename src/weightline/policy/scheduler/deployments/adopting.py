@@ -49,7 +49,8 @@ def count_replica(cache: SchedulerCache, name: str, held: Holding) -> None:
     known = cache.state.deployments.get(name) or _found(
         cache, Deployment(name, held.spec.whole, 0, RollLimits(), cache.now, id=held.deployment_id)
     )
-    if known.adopted and "replicas" not in known.named:
+    is_made_anew = known.named and known.id >= (cache.generation,) and not known.copied
+    if (known.adopted or is_made_anew) and "replicas" not in known.named:
         cache.write(replace(known, replicas=known.replicas + 1, updated_at=cache.now))
 
 
@@ -93,6 +94,7 @@ def _merged(cache: SchedulerCache, starts: Starts, known: Deployment, wish: Wish
         restored=True,
         basis=known.basis,
         named=known.named,
+        count_is_floor=known.count_is_floor,
         unknown_since=known.unknown_since,
         guessed=known.guessed,
         superseded=known.superseded or not (known.adopted or known.etag == wish.etag),
@@ -100,6 +102,8 @@ def _merged(cache: SchedulerCache, starts: Starts, known: Deployment, wish: Wish
     if not known.named:
         return base
     asked = desired.changed(cache, base, naming.repeated(known, wish.spec))
+    if known.count_is_floor:
+        asked = replace(asked, replicas=max(asked.replicas, wish.replicas))
     same = (each for each in (wish.spec, known.spec) if asked.spec.ranked_as(each) == each)
     spec = next(same, None) or starts.resolve(asked.spec)
     if _has_gone_on(known, wish, replace(asked, spec=spec)):

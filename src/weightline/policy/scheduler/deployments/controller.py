@@ -99,7 +99,7 @@ class Deployments:
         name = command.name
         known = self._cache.state.deployments.get(name) if command.create else self._find(name)
         desired.check_etag(known, name, command.if_match)
-        named = (*naming.OF_SPEC, "canary") if command.move else naming.named_by(command.changes)
+        named = (*naming.OF_SPEC, "canary") if command.move else (*naming.named_by(command.changes),)
         self._set(desired.merged(self._cache, known, command), command, named)
 
     def delete(self, command: DeleteDeployment) -> list[Start]:
@@ -250,7 +250,7 @@ class Deployments:
             raise WeightlineError(Code.UNKNOWN_DEPLOYMENT, f"there is no deployment called {name}")
         return self._cache.state.deployments[name]
 
-    def _set(self, asked: Desired, command: SetDeployment | ChangeDeployment, named: Iterable[str]) -> None:
+    def _set(self, asked: Desired, command: SetDeployment | ChangeDeployment, named: tuple[str, ...]) -> None:
         cache, starts, name, spec = self._cache, self._context.starts, asked.name, asked.spec
         known = cache.state.deployments.get(name)
         if known is None or known.spec != spec:
@@ -277,7 +277,8 @@ class Deployments:
         if moves := not known or (known.spec, known.canary) != (spec, asked.canary):
             named = (*named, naming.RELEASE)
         if deployment.restored or cache.state.deleted_deployments.restored:
-            deployment = replace(deployment, named=naming.together(deployment.named, named))
+            stops_none = bool(known and command.if_match and asked.replicas >= known.replicas)
+            deployment = naming.noted(deployment, named, stops_none)
         if deployment.stale and moves and "version" not in deployment.named:
             raise desired.release_unknown(deployment)
         if deployment.restored and not deployment.unknown_since:

@@ -7,6 +7,7 @@ from weightline.policy.scheduler.deployments import waits
 from weightline.policy.scheduler.versions import refuse_if_retired
 from weightline.records.commands import Asker, ChangeDeployment
 from weightline.records.deployments import (
+    ABSENT,
     CRASH_LOOP,
     Deployment,
     DeploymentChanges,
@@ -21,12 +22,12 @@ from weightline.records.teams import owner_of
 RELEASES_KEPT = 10
 _OF_EVERY_RELEASE = (
     *("id", "revision", "copied", "stuck", "activations", "saved_s", "shared_cache"),
-    *("restored", "basis", "named", "unknown_since", "adopted", "guessed", "stale"),
+    *("restored", "basis", "named", "count_is_floor", "unknown_since", "adopted", "guessed", "stale"),
 )
 
 
 def check_etag(known: Deployment | None, name: str, if_match: tuple[str, ...] | None) -> None:
-    if if_match is not None and (known is None or not {"*", known.etag}.intersection(if_match)):
+    if if_match is not None and {*if_match}.isdisjoint(("*", known.etag) if known else (ABSENT,)):
         problem = "has changed since it was read; read it again" if known else "does not exist"
         raise WeightlineError(Code.CONFLICT, f"the deployment {name} {problem}", "etag_mismatch")
 
@@ -34,7 +35,7 @@ def check_etag(known: Deployment | None, name: str, if_match: tuple[str, ...] | 
 def merged(cache: SchedulerCache, known: Deployment | None, command: ChangeDeployment) -> Desired:
     """The whole desired state after a partial update."""
     if known is None:
-        return command.changes.as_new(command.name)
+        return command.changes.as_new(command.name, needs_count=command.if_match is None)
     if command.move and (known.stale or known.unknown_since):
         raise release_unknown(known)
     if command.move == "rollback" and known.rolled_back and not known.halted and _is_rolling(cache, known):

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from msgspec import UNSET
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
 from weightline.records.starts import StartSpec
@@ -25,7 +25,18 @@ def named_by(changes: DeploymentChanges) -> Iterator[str]:
             yield field
 
 
-def together(earlier: Iterable[str], later: Iterable[str]) -> tuple[str, ...]:
+def noted(deployment: Deployment, named: tuple[str, ...], stops_none: bool) -> Deployment:
+    """`stops_none` says that the write was conditional, and did not lower the count that it had read.
+
+    That may have been the backup's. An autoscaler that raises it asks for more replicas, and must lose none.
+    """
+    if "replicas" in named:
+        was_open = deployment.count_is_floor or "replicas" not in deployment.named
+        deployment = replace(deployment, count_is_floor=was_open and stops_none and "version" not in named)
+    return replace(deployment, named=_together(deployment.named, named))
+
+
+def _together(earlier: Iterable[str], later: Iterable[str]) -> tuple[str, ...]:
     names = {*earlier, *later}
     if sum(map(len, names)) > MOST_CHARACTERS:
         names = {name.partition(".")[0] for name in names}
