@@ -4,6 +4,7 @@ import ctypes
 import errno
 import os
 import threading
+from array import array
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from functools import partial
@@ -155,6 +156,8 @@ class ArrivingFile(StoredFile):
         self.chunk_list: bytes | None = None if entry.bytes else b""
         self.held = bytearray(self.chunk_count)
         """The chunks that the fetch has counted. Peers are served from `_map`, which is ahead of it."""
+        self.held_at = array("d", [0]) * self.chunk_count
+        """When it counted each, by the monotonic clock."""
         self._map = bytearray([not entry.bytes]) + self.held
         self._hashes = bytearray(self.piece_bytes(CHUNK_LIST))
         """The native threads fill this and `_map`."""

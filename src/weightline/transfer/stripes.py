@@ -206,7 +206,7 @@ class Stripes:
         with self._lock:
             if file.held[chunk]:
                 return False
-            file.held[chunk] = True
+            file.held[chunk], file.held_at[chunk] = True, time.monotonic()
             self.lacking_bytes[self.stripe_of(file, chunk)] -= file.piece_bytes(chunk)
             return True
 

@@ -10,9 +10,10 @@ import pytest
 
 from tests.support.agent.confined import either_user, home, needs_root, shell
 from tests.support.agent.launcher import Launcher, launcher, until
-from weightline.policy.agent.events import PrivateCopyFreed
+from weightline.policy.agent import layout
+from weightline.policy.agent.events import CopyMissed, PrivateCopyFreed, ReadsWaiting, ServerExited
 from weightline.records.loads import MAIN, Wanted
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 
 __all__ = ["home"]
 MODELS = "/dev/shm/weightline/models"
@@ -183,6 +184,29 @@ async def test_a_wrappers_own_mount_of_a_private_copy_stays_whole_after_the_writ
         freed.cancel()
         assert await ask(agent, start, f"open('{folder}/w').read()") == "weights"
         assert await ask(agent, start, "open(f'/proc/self/fd/{held}').read()") == "weights"
+
+
+@pytest.mark.parametrize("is_attached", [False, True])
+async def test_a_private_copy_stays_for_as_long_as_the_disk_beneath_it_is_wrong(home, is_attached):
+    async with launcher(home, obedient(home)) as agent:
+        agent.stage_copy(version := "later:1" if is_attached else "m:1", w="weights")
+        start = await agent.run("r", unconfirmed=True)
+        folder = await agent.attach(start, version) if is_attached else f"{MODELS}/m@1"
+        (agent.root / layout.staged_path(version) / "w").write_text("rotten!")
+        agent.commit_copy(version)
+        await until(lambda: CopyMissed(version) in agent.events or agent.seen(start, PrivateCopyFreed))
+        assert await ask(agent, start, f"open('{folder}/w').read()") == "weights"
+        assert not agent.seen(start, ReadsWaiting), "the keeper's own read was held"
+        (agent.root / layout.copy_path(version) / "w").write_text("weights")
+        await agent.next(start, PrivateCopyFreed)
+
+
+async def test_a_copy_that_is_committed_between_its_check_and_the_launch_is_given_as_a_private_one(home):
+    async with launcher(home, obedient(home)) as agent:
+        agent.stage_copy("m:1", w="weights")
+        (agent.root / layout.staged_path("m:1")).rename(folder := agent.root / layout.copy_path("m:1"))
+        (folder / "w").write_text("rotten!")
+        assert (await agent.next(agent.launch("r"), ServerExited)).reason.code is Code.DISK_ERROR
 
 
 async def test_an_early_server_gives_up_its_copy_although_the_store_lies_in_an_exposed_folder(home):

@@ -10,7 +10,9 @@ import pytest
 
 from tests.support.threads import no_new_threads
 from weightline.agent.store import rereading
+from weightline.agent.store.disk_blocks import DiskBlocks
 from weightline.agent.store.files import uncache
+from weightline.agent.store.residency import BLOCK_BYTES
 from weightline.common.chunks import chunk_bytes_for, digest_of, hash_chunks
 from weightline.common.files import sync
 from weightline.common.rate_limiter import RateLimiter
@@ -41,6 +43,22 @@ def test_exactly_the_sound_files_pass(files, tmp_path, monkeypatch, workers, fro
     (tmp_path / "5").unlink()
     found = rereading.Pass(RateLimiter(None), from_disk).chunk_lists(files)
     assert list(found) == [path for path, _ in files[:-3]]
+
+
+@pytest.mark.parametrize("counts_writes", [False, True])
+@pytest.mark.parametrize("is_read_back", [False, True])
+def test_a_fetchs_late_blocks_are_left_out_only_if_writes_count_or_they_were_read_back(
+    files, counts_writes, is_read_back
+):
+    path, entry = files[-2]
+    chunk_list = rereading.Pass(RateLimiter(None)).chunk_lists([(path, entry)])[path]
+    now, blocks = time.monotonic(), DiskBlocks(entry)
+    times = [now - 100 * (at < BLOCK_BYTES) for at in range(0, entry.bytes, entry.chunk_bytes)]
+    blocks.fetched(chunk_list, times, b"\1" * len(times) * is_read_back)
+    reading = rereading.Pass(RateLimiter(None), True, disk_age_s=50, counts_writes=counts_writes)
+    assert reading.chunk_lists([(path, entry)], on_disk={path: blocks})
+    assert reading.done_bytes == (BLOCK_BYTES if counts_writes or is_read_back else entry.bytes)
+    assert (blocks.right_since() >= now) == (is_read_back or not counts_writes)
 
 
 def bytes_from_the_disk(read) -> int:

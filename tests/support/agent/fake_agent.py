@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from tests.support.agent.fake_disk import FakeDisk, File, Weights
 from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
+from weightline.policy.agent.disk_usage import MIN_MAPPED_BYTES
 from weightline.policy.agent.pins import UNLAUNCHED
 from weightline.policy.footprint import Room, stored_list_bytes
 from weightline.records.attachments import Attachment
@@ -199,9 +200,11 @@ class FakeAgent:
         self._proven: set[File] = set()
         """Mapped files that have been neither written nor dropped from memory since they were hashed."""
         self._disk_hashed_at: dict[File, float] = {}
+        self._written_at: dict[File, float] = {}
         self.leased: dict[int, LeasedRead] = {}
         self._reading_back: dict[int, dict[str, tuple[int, float]]] = {}
         """By job and by path in the copy: the number, and the time of the order."""
+        self._read_back: set[File] = set()
         self._carried: dict[File, LeasedRead] = {}
         """What the latest inspection of each file took in place of a read."""
         self.offered: dict[str, tuple[str, ...]] = {}
@@ -794,6 +797,7 @@ class FakeAgent:
                     downloaded = True
                 self.disk.write(path, right)
                 self._rotted_at.pop(file, None)
+                self._written_at[file] = self.clock()
                 is_direct = entry.path in asked and not is_local
                 if entry.digest in self.misses_writes:
                     self.misses_writes.remove(entry.digest)
@@ -803,6 +807,7 @@ class FakeAgent:
                     self.rotten.add(file)
                 if is_direct:
                     read_back[path] = asked[entry.path]
+                (self._read_back.add if is_direct else self._read_back.discard)(file)
             at_hand.append(file)
             if stored_list_bytes(entry):
                 self.disk.write(layout.chunk_list_path(entry.digest), bytes(stored_list_bytes(entry)))
@@ -862,9 +867,15 @@ class FakeAgent:
         cold, reads, carried = {}, {}, {}
         for path in before:
             file, number = self.disk.find(path), order.leases.get(path)
+            has_marks = order.counts_writes and order.files[path].bytes >= MIN_MAPPED_BYTES
+            if has_marks and self._written_at.get(file, -inf) >= began_at - order.disk_age_s:
+                verdicts[path], cold[path] = (file, True), inf
+                continue
             if (read := self.leased.get(number)) and read.file is file and read.is_whole:
                 assert read.from_disk in (order.from_disk, None), "the cache stood in for the disk"
                 verdicts[path], carried[path] = (file, True), read
+                if not order.from_disk and file in self._read_back:
+                    cold[path] = began_at - self._written_at[file]
                 continue
             if file and number and number not in self._unmapped and self.can_lease:
                 reads[path] = self.leased[number] = LeasedRead(file, began_at, order.from_disk)

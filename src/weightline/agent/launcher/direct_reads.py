@@ -35,6 +35,9 @@ _MACHINES = {
     | {"fcntl": 25, "ioctl": 29, "copy_file_range": 285},
 }
 
+OWN_THREADS: set[int] = set()
+"""The keeper's threads that are verifying a disk. They have the filter too, but are never held."""
+
 _Step = tuple[int, int, int, int]
 """An operation, how many steps it skips if true and if false, and its operand."""
 
@@ -71,7 +74,7 @@ class ReadBlocker:
         notice = (ctypes.c_uint64 * 10)()
         if libc.ioctl(self.listener, ctypes.c_ulong(_RECEIVE), notice) < 0:
             return  # The caller has been interrupted or killed.
-        if not must_hold:
+        if not must_hold or notice[1] & 0xFFFFFFFF in OWN_THREADS:
             self._let_go(notice[0])
         else:
             self._held.append(notice[0])

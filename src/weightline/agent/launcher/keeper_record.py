@@ -180,6 +180,8 @@ class Notes(SimpleNamespace):
     """The copy that the latest `on_load` has left the server with."""
     freed: str | None = None
     """The name of the folder whose private copy was the latest to leave memory."""
+    doubted: tuple[str, float] | None = None
+    """The name of a folder whose private copy stays since the disk gave other bytes, and which try it was."""
     reads_wait: bool = False
     """A direct read of the server's is being held."""
     pins: "dict[str, tuple[bytes, bool, bool] | None]"

@@ -2,8 +2,8 @@
 
 A file system whose write fails may drop the page, and a corrupt one zeroes even a locked page. So the server
 reads none of its pages: the folder is copied to a tmpfs, hashed there, and mounted on top of the disk's.
-After the commit that mount is taken off, once nothing in it is open. Its files are never changed, and the
-kernel frees them with their last mount, which may be one that a wrapper has made its own.
+After the commit the disk itself is read. If it is right, that mount is taken off once nothing in it is open.
+Its files are never changed, and the kernel frees them with their last mount, which may be a wrapper's own.
 """
 
 import _thread
@@ -12,7 +12,8 @@ import mmap
 import os
 import time
 
-from weightline.agent.launcher import mounting, view
+from weightline.agent.hasher import hash_span, new_buffer
+from weightline.agent.launcher import direct_reads, mounting, view
 from weightline.common.chunks import digest_of, hash_chunks
 
 TYPE_CHECKING = False
@@ -25,6 +26,7 @@ _THREADS = 8
 """More would only queue for the interpreter lock."""
 _PIECE_BYTES = 8 * 1024 * 1024
 """Whole chunks, and whole huge pages."""
+_READ_BYTES = 8 * _PIECE_BYTES
 _POLL_S = 0.2
 _LATE_POLL_S = 2.0
 """Nothing tells when the last file is closed."""
@@ -42,13 +44,11 @@ class PrivateCopy:
         self._folder = -1
         """The staged folder, through its rename."""
 
-    def make(self) -> str | None:
-        """Returns where it is mounted. A copy that is already committed needs none.
+    def make(self) -> str:
+        """Returns where it is mounted. A copy that has just been committed needs one too, since it is unread.
 
         Raises OSError, with EIO if the bytes were wrong.
         """
-        if os.path.isdir(committed := self._paths[1]) and not os.path.islink(committed):
-            return None
         # It has no limit. Huge pages fill several times as fast, where the kernel has them.
         huge = ",huge=within_size" if os.path.isdir("/sys/kernel/mm/transparent_hugepage") else ""
         mounting.mount(self._source, WORKBENCH, "tmpfs", mounting.NOSUID | mounting.NODEV, f"size=0{huge}")
@@ -78,12 +78,29 @@ class PrivateCopy:
     def _give_up(self, tell: "Callable[..., None]") -> None:
         while not self._is_committed() and view.is_mounted(self._source):
             time.sleep(_POLL_S)
+        pause_s, name = _POLL_S, os.path.basename(self._paths[1])
+        direct_reads.OWN_THREADS.add(_thread.get_native_id())
+        while not all(map(self._is_right_on_disk, self._files)) and view.is_mounted(self._source):
+            # An agent reads it for itself, but may be down or busy with its disk.
+            tell(doubted=(name, pause_s))
+            time.sleep(pause_s := 2 * pause_s)
+        direct_reads.OWN_THREADS.discard(_thread.get_native_id())
         os.close(self._folder)
         view.take_off(self._source)
         while view.is_mounted(self._source):
             time.sleep(_LATE_POLL_S)
             view.take_off(self._source)
-        tell(freed=os.path.basename(self._paths[1]))
+        tell(freed=name)
+
+    def _is_right_on_disk(self, entry: "Entry") -> bool:
+        (path, size, chunk_bytes, digest), buffer, hashes = entry, new_buffer(), bytearray()
+        path = f"/proc/self/fd/{self._folder}/{path}"
+        for start in range(0, size, _READ_BYTES):
+            part = hash_span((path, start, min(start + _READ_BYTES, size), chunk_bytes, True), buffer)
+            if isinstance(part, int) or not view.is_mounted(self._source):
+                return False
+            hashes += part
+        return digest_of(bytes(hashes)) == digest
 
     def _is_committed(self) -> bool:
         try:

@@ -35,7 +35,7 @@ from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.agent.launcher.standstill import Standstill
 from weightline.agent.launcher.view import STAGE
 from weightline.common.threads import in_thread
-from weightline.policy.agent import events
+from weightline.policy.agent import events, layout
 from weightline.policy.agent.actions import MoveLoad, NoteWishes
 from weightline.records.attachments import Attachment
 from weightline.records.deployments import Wish
@@ -98,6 +98,7 @@ class Supervisor:
         """It was killed as a standby, which says nothing against it."""
         self._freed: str | None = None
         self._held_for: object = None
+        self._doubted: object = None
         self._trouble: Reason | None = _UNHEALTHY_BEFORE if self._unhealthy else None
         self._stop_reason = json.decode(noted, type=Reason) if (noted := keeper.notes.stop_reason) else None
 
@@ -254,6 +255,9 @@ class Supervisor:
         if notes.freed and notes.freed != self._freed:
             self._freed = notes.freed
             self._emit(events.PrivateCopyFreed(self._id, notes.freed))
+        if notes.doubted and notes.doubted != self._doubted:
+            self._doubted = notes.doubted
+            self._emit(events.CopyMissed(layout.version_in(notes.doubted[0])))
         if notes.serves:
             self._has_weights.set()
         if notes.ready:

@@ -2,12 +2,14 @@
 
 A block counts if it was read past the page cache. It also counts if none of its pages was in the cache
 shortly before it was hashed: whoever brought them in had them from the disk. A cached page proves nothing.
+A block that a fetch has written is no read, but it can hold no rot from before that.
 """
 
 import mmap
 import threading
 import time
 from array import array
+from collections.abc import Sequence
 from contextlib import suppress
 from math import inf
 
@@ -29,7 +31,16 @@ class DiskBlocks:
         self.used_at = -inf
         self._hashes = BlockHashes(entry)
         self._read_at = array("d", [-inf]) * len(self._hashes.known)
-        self._absent_at = self._read_at[:]
+        self._absent_at, self._written_at = self._read_at[:], self._read_at[:]
+
+    def fetched(self, chunk_list: bytes, written_at: Sequence[float], read_back: bytes | bytearray) -> None:
+        """`written_at` is by chunk. `read_back` marks the blocks that were read as they were written."""
+        step, rest = divmod(BLOCK_BYTES, self._hashes.entry.chunk_bytes)
+        if not rest:
+            self._hashes.learn(0, self._hashes.entry.bytes, chunk_list)
+            for block in range(len(self._written_at)):
+                self._written_at[block] = min(written_at[block * step : (block + 1) * step])
+                self._read_at[block] = self._written_at[block] if read_back and read_back[block] else -inf
 
     def read_directly(self, start: int, stop: int, hashes: bytes, began_at: float) -> None:
         self._hashes.learn(start, stop, hashes)
@@ -59,9 +70,10 @@ class DiskBlocks:
                 part = self._hashes.part(first, end)
                 self.read_directly(first, end, hashes[part.start - span.start : part.stop - span.start], at)
 
-    def lend(self, since: float, to: BlockHashes) -> float:
-        """Hands over the blocks that were read since then, and returns when the first of them was."""
-        recent = {block: at for block, at in enumerate(self._read_at) if at >= since}
+    def lend(self, since: float, to: BlockHashes, counts_writes: bool) -> float:
+        """Hands over the blocks that were read or written since then. Returns the oldest of their reads."""
+        times = map(max, self._read_at, self._written_at) if counts_writes else self._read_at
+        recent = {block: self._read_at[block] for block, at in enumerate(times) if at >= since}
         for block in recent:
             start, stop = block * BLOCK_BYTES, min((block + 1) * BLOCK_BYTES, to.entry.bytes)
             to.learn(start, stop, bytes(self._hashes.chunk_list[self._hashes.part(start, stop)]))

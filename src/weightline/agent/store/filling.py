@@ -25,6 +25,7 @@ from weightline.agent.store.residency import FetchedFile, Residency
 from weightline.common.threads import on_files, try_to_start
 from weightline.policy.agent import layout
 from weightline.policy.agent.actions import BeginFetch, ReadBack, SteerFetch
+from weightline.policy.agent.disk_usage import MIN_MAPPED_BYTES
 from weightline.policy.agent.events import Fetched, Stamps
 from weightline.policy.footprint import SMALL_FILE_BYTES, stored_list_bytes
 from weightline.records.manifests import FileEntry
@@ -153,7 +154,7 @@ class Filling:
         self._is_finishing = True
         direct = {d: maps[-1] for d in self._checks if (maps := fetch.file(d).read_back)}
         read_back = await self._in_thread(partial(self._hand_over, direct, chunk_lists)) if direct else ()
-        stamps, resident = await self._in_thread(partial(self._finish, chunk_lists, behind))
+        stamps, resident = await self._in_thread(partial(self._finish, fetch, chunk_lists, behind))
         if len(self.order.files) > len(self._firsts):
             repeats = (file for file in self.order.files if file is not self._firsts[file.digest])
             self._done_bytes, self._copying = self._total_bytes - sum(file.bytes for file in repeats), True
@@ -289,7 +290,9 @@ class Filling:
                 numbers.append(number)
         return tuple(numbers)
 
-    def _finish(self, chunk_lists: dict[str, bytes], behind: bool) -> tuple[Stamps, tuple[int, ...]]:
+    def _finish(
+        self, fetch: Fetches, chunk_lists: dict[str, bytes], behind: bool
+    ) -> tuple[Stamps, tuple[int, ...]]:
         for digest, path in self._paths.items():
             if stored_list_bytes(self._firsts[digest]):
                 files.save_record(self._disk.path(layout.chunk_list_path(digest)), chunk_lists[digest])
@@ -311,7 +314,19 @@ class Filling:
         adopted = self._residency.adopt(list(fetched.values()))
         resident = [digest for digest, file in fetched.items() if file in adopted]
         stamps = release(self._leases) | self._disk.stamps(self._paths[digest] for digest in resident)
+        self._note_writes(fetch, chunk_lists)
         return stamps, tuple(self.order.mappings[self._firsts[digest].path] for digest in resident)
+
+    def _note_writes(self, fetch: Fetches, chunk_lists: dict[str, bytes]) -> None:
+        """Leaves out the files that had bytes already, which were hashed long before they were counted."""
+        large = (digest for digest, file in self._firsts.items() if file.bytes >= MIN_MAPPED_BYTES)
+        digests = {self._paths[digest]: digest for digest in large if fetch.file(digest).leftovers is None}
+        for path, stamp in self._disk.stamps(digests).items():
+            file = fetch.file(digest := digests[path])
+            read_back = self._checks[digest][1].proven.known if digest in self._checks else b""
+            self._disk.recent_reads.of(file.entry, stamp).fetched(
+                chunk_lists[digest], file.held_at, read_back
+            )
 
     def _prepare_early_pin(self) -> int:
         """Returns the memory that is available."""

@@ -16,10 +16,10 @@ from subprocess import PIPE
 from typing import IO, cast
 
 from weightline.agent import kernel
+from weightline.agent.hasher import Span, hash_span, new_buffer
 from weightline.agent.store import files
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.disk_blocks import DiskBlocks
-from weightline.agent.store.hasher import Span, hash_span, new_buffer
 from weightline.agent.store.leased_files import LeasedFile
 from weightline.agent.store.residency import BLOCK_BYTES, LOCK_WAIT_S, LOOK_BYTES, BlockHashes, MappedFile
 from weightline.common.cgroups import usable_cores
@@ -53,7 +53,7 @@ _FAULTS_OF_THE_FILE = (
     errno.EBADMSG,
     errno.EUCLEAN,
 )
-_WORKER = light_python("weightline.agent.store.hasher", "blake3")
+_WORKER = light_python("weightline.agent.hasher", "blake3")
 _READERS = WorkerPool("reread", max(WORKERS, THREADS) - 1)
 _WORKER_SLOTS = threading.Semaphore(WORKERS)
 
@@ -104,8 +104,9 @@ class Pass:
         from_disk: bool = False,
         gently: bool = False,
         disk_age_s: float | None = None,
+        counts_writes: bool = False,
     ) -> None:
-        """With `disk_age_s`, a read of the disk leaves out what others have read since so long ago."""
+        """The arguments after the first are as in `Inspect`."""
         self.began_at = time.monotonic()
         self.joined_at: dict[str, float] = {}
         """By path: when the oldest block that it left out was read."""
@@ -121,6 +122,7 @@ class Pass:
             self._limiters = [limiter, RateLimiter(SCRUB_BYTES_PER_S)] if from_disk else [RateLimiter(None)]
         self._from_disk = from_disk
         self._gently = gently
+        self._counts_writes = counts_writes
         self._cancelled = threading.Event()
 
     @property
@@ -142,7 +144,7 @@ class Pass:
         """
         readings = {path: _Reading(entry, mapped.get(path), on_disk.get(path)) for path, entry in entries}
         for path, blocks in on_disk.items() if self._from_disk else ():
-            self.joined_at[path] = blocks.lend(self._since, readings[path].hashes)
+            self.joined_at[path] = blocks.lend(self._since, readings[path].hashes, self._counts_writes)
         while not self.cancelled and self._hash_lacking(readings):
             for reading in readings.values():
                 reading.look_again()

@@ -123,7 +123,8 @@ class Storage:
         self._fillings[order.job].read_back(order, self._leased)
 
     def inspect(self, order: actions.Inspect) -> None:
-        self._inspections[order.job] = Pass(self._limiter, order.from_disk, order.gently, order.disk_age_s)
+        manner = order.from_disk, order.gently, order.disk_age_s, order.counts_writes
+        self._inspections[order.job] = Pass(self._limiter, *manner)
         mapped = {path: self._residency.file(n, order.files[path]) for path, n in order.mappings.items()}
         leased = {p: self._leased.setdefault(n, LeasedFile(order.files[p])) for p, n in order.leases.items()}
         self._tasks.create_task(self._inspect(order, {**mapped, **leased}))

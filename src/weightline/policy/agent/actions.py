@@ -302,6 +302,8 @@ class Inspect(Data):
     """With `from_disk`: leave out the blocks that others have read from there since so long ago."""
     leases: dict[str, int] = {}
     """The numbers of those to keep a lease on. What was hashed under an unbroken one is not read."""
+    counts_writes: bool = False
+    """With `disk_age_s`: also leave out those that a fetch has written since. They have no finite age."""
 
 
 class CancelInspection(Data):

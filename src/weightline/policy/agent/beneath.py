@@ -4,7 +4,8 @@ A check through the page cache says nothing of what a server reads once a page h
 bypasses the cache. So each file is read from the disk itself after its start has come to the machine.
 A server gets its weights before that only if it is *shielded*: the pages of every unread file are locked, it
 cannot read past them, and its keeper pauses it if the lock ends. Such a read is in no hurry, and leaves the
-disk to others. Every other reader waits for the read.
+disk to others. Every other reader waits for the read, except of what a fetch has written since it came.
+That can hold no rot from before its request, and is read behind it too.
 A server whose lock is in doubt leaves the endpoints. If routers would not hear of that, it is also paused.
 journal/warm-starts.md has the reasons.
 """
@@ -70,17 +71,18 @@ class Beneath:
         begun = server.reading or self._prestarted(server)
         return begun or self.runtimes.get(server.start.spec.runtime) or Reading()
 
-    def unread(self, hold: Hold) -> list[str]:
+    def unread(self, hold: Hold, counts_writes: bool = False) -> list[str]:
         """The versions whose disk has yet to be read for this start."""
         if self.reading_of(hold).checks_itself:
             return []
-        return [v for v in hold.start.spec.versions if not self._verifier.is_confirmed(v, hold.began_at)]
+        is_confirmed = self._verifier.is_confirmed
+        return [v for v in hold.start.spec.versions if not is_confirmed(v, hold.began_at, counts_writes)]
 
     def shares_unread_files(self, hold: Hold) -> bool:
         """Whether a private copy would give way to older files, which no write-back puts on the disk anew."""
         copy = self._store.usage.copies.get(hold.version)
         shared = copy.shared if copy and not self.reading_of(hold).checks_itself else ()
-        return any(file.saved and file.on_disk_at < hold.began_at for file in shared)
+        return any(file.saved and file.seen_at(counts_writes=True) < hold.began_at for file in shared)
 
     def to_read_first(self, hold: Hold, now: float) -> list[str]:
         """The copies whose disk is read before this pin, where a repair still saves the start."""
@@ -91,7 +93,7 @@ class Beneath:
         must_wait = not (reading.can_shield or hold.start.owner)
         return [
             copy.version
-            for copy in filter(None, map(self._store.listed, self.unread(hold)))
+            for copy in filter(None, map(self._store.listed, self.unread(hold, counts_writes=True)))
             # The check of any other copy may well read the disk anyway.
             if copy.manifest.bytes <= most_bytes or (must_wait and self._verifier.is_resident(copy))
         ]
@@ -100,7 +102,9 @@ class Beneath:
         """Whether its launch or its hook would give a server a file that is neither read nor shielded."""
         if not (hold.awaits_weights and (unread := self.unread(hold))):
             return False
-        return not (self.reading_of(hold).can_shield and self._is_shielded(hold, unread))
+        if not self.reading_of(hold).can_shield:
+            return bool(self.unread(hold, counts_writes=True))
+        return self._memory.locks.is_pending(hold.page_lock) or not self._is_shielded(hold, unread)
 
     def puts_off_check(self, hold: Hold) -> bool:
         """The last check comes after the lock or the read, unless it is that read itself."""
@@ -136,7 +140,8 @@ class Beneath:
         self, holds: Iterable[Hold], first: Mapping[str, float], others: Mapping[str, float], now: float
     ) -> None:
         """`first` and `others` are further versions, with the earliest read that counts for each."""
-        urgent = {v: Confirmation(since, is_shown=v in first) for v, since in {**others, **first}.items()}
+        urgent = {version: Confirmation(since) for version, since in others.items()}
+        urgent |= {v: Confirmation(since, is_shown=True, counts_writes=True) for v, since in first.items()}
         calm: dict[str, Confirmation] = {}
         for hold in holds:
             is_kept_back = hold.phase is Phase.PINNED and self.puts_off_check(hold)
@@ -147,11 +152,11 @@ class Beneath:
             spared = () if is_pressed else self._memory.locks.expected(hold.page_lock)
             for version in unread:
                 copy = self._store.usage.copies.get(version)
-                if copy and not self._are_locked(copy, hold, spared):
+                if copy and (is_pressed or not self._are_locked(copy, hold, spared)):
                     # The start that came first is served first. Later ones then lack only what they missed.
                     if version not in urgent or hold.began_at < urgent[version].since:
                         is_shown = version in first or bool((hold.due or hold.start.owner) and not spared)
-                        urgent[version] = Confirmation(hold.began_at, spared, is_shown)
+                        urgent[version] = Confirmation(hold.began_at, spared, is_shown, -inf, not is_pressed)
                 elif not is_kept_back:
                     known = calm.get(version, Confirmation(-inf, asked_at=inf))
                     since, asked_at = max(known.since, hold.began_at), min(known.asked_at, hold.began_at)
@@ -187,10 +192,8 @@ class Beneath:
             hold.unconfirmed = hold.unconfirmed or unread
         if not (unread and self.reading_of(hold).can_shield):
             hold.page_lock = 0
-        elif not hold.page_lock:
-            files = (
-                file for copy in filter(None, map(self._store.listed, unread)) for file in copy.files.values()
-            )
+        elif not hold.page_lock and all(copies := [*map(self._store.listed, unread)]):
+            files = (file for copy in filter(None, copies) for file in copy.files.values())
             hold.page_lock = self._memory.lock(file for file in files if file.on_disk_at < hold.began_at)
 
     def _is_shielded(self, hold: Hold, versions: list[str]) -> bool:
@@ -201,4 +204,6 @@ class Beneath:
     @staticmethod
     def _are_locked(copy: Copy, hold: Hold, locked: Collection[HeldFile]) -> bool:
         files = copy.files.values()
-        return bool(files) and all(file in locked or file.on_disk_at >= hold.began_at for file in files)
+        return bool(files) and all(
+            f in locked or f.seen_at(counts_writes=True) >= hold.began_at for f in files
+        )

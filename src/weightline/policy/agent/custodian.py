@@ -167,7 +167,7 @@ class Custodian:
         self._doubt(copy.version, now)
         self._verifier.checks.drop({*copy.files.values()})
         for file in copy.files.values():
-            file.on_disk_at = -inf
+            file.forget_disk()
 
     def _doubt(self, version: str, now: float, for_s: float = DOUBT_S) -> None:
         self.doubted.setdefault(version, now + for_s)
@@ -180,7 +180,7 @@ def _is_saved_version(copy: Copy, read: Read) -> bool:
 def _unread(copy: Copy, read: Read, now: float) -> list[HeldFile]:
     least_s, bytes_per_s = RECENT
     since = inf if read.fresh else now - least_s - copy.manifest.bytes / bytes_per_s
-    return [file for file in copy.files.values() if file.on_disk_at < since]
+    return [file for file in copy.files.values() if file.seen_at(counts_writes=True) < since]
 
 
 def _looks_unchanged(job: _Job, event: Inspected) -> bool:

@@ -41,7 +41,9 @@ class HeldFile:
     relinked: dict[Stamp, Stamp] = field(default_factory=dict)
     """The latest changes of its stamp that were the agent's own linking and unlinking."""
     on_disk_at: float = -inf
-    """When it was fetched, or when the last read that found it right on the disk itself began."""
+    """When the last read that found it right on the disk itself began."""
+    written_at: float = -inf
+    """Each of its blocks has since been written by its fetch, or found right on the disk."""
     mapping: int = 0
     """Its number among the files that are kept in memory, if it is one."""
     resident: bool = False
@@ -51,6 +53,13 @@ class HeldFile:
 
     def __post_init__(self) -> None:
         self.room = file_room(self.entry, self.unit_bytes)
+
+    def seen_at(self, counts_writes: bool) -> float:
+        """The disk holds no rot of it from before then. Only a read shows that a write has arrived."""
+        return max(self.on_disk_at, self.written_at) if counts_writes else self.on_disk_at
+
+    def forget_disk(self) -> None:
+        self.on_disk_at = self.written_at = -inf
 
     @property
     def mappable(self) -> bool:
@@ -122,6 +131,7 @@ class Copy:
     """The job that it is waiting for, if any."""
     targets: tuple[FileEntry, ...] = ()
     """What its fetch is filling."""
+    fetch_began_at: float = -inf
     steering: tuple[FetchPlan | None, bool] = (None, False)
     progress: CopyWork | None = None
     found_bytes: int = 0

@@ -213,7 +213,8 @@ class Stages:
         if copy := self.answered(event.job):
             for entry in copy.targets:
                 file = copy.files[entry.path]
-                file.whole, file.resident, file.on_disk_at = True, file.mapping in event.resident, now
+                file.whole, file.resident = True, file.mapping in event.resident
+                file.written_at, file.on_disk_at = copy.fetch_began_at, now if copy.in_memory else -inf
                 file.mark_read(now, event.stamps.get(f"{copy.folder}/{entry.path}"))
             self.offer(entry.digest for entry in copy.targets)
             if delta := self.usage.deltas.get(delta_name(copy.version)):
@@ -305,7 +306,7 @@ class Stages:
                 taken.update(entry.digest for entry in rival.targets if entry.bytes > SMALL_FILE_BYTES)
         if (targets := tuple(e for e in missing if e.digest not in taken)) and not (short_bytes and taken):
             copy.stage, copy.job, copy.targets = Stage.FETCHING, self._actions_due.new_job(), targets
-            self._copies[copy.job] = copy
+            self._copies[copy.job], copy.fetch_began_at = copy, now
             twins = map(self.usage.whole_file, dict.fromkeys(entry.digest for entry in targets))
             local = tuple(file.source() for file in twins if file)
             files = {entry.path: copy.files[entry.path] for entry in targets}

@@ -52,6 +52,8 @@ class Confirmation(NamedTuple):
     is_shown: bool = False
     """A pin waits for it."""
     asked_at: float = -inf
+    counts_writes: bool = False
+    """It is enough for now to read what a fetch has not written since."""
 
 
 @dataclass(slots=True)
@@ -125,13 +127,13 @@ class Verifier:
     def is_resident(self, copy: Copy) -> bool:
         return bool(self._memory.capacity_bytes) and copy.resident and copy.read_at > -inf
 
-    def is_confirmed(self, version: str, since: float) -> bool:
-        """Whether each file of a copy has been written to the disk, or read from it, since that time.
+    def is_confirmed(self, version: str, since: float, counts_writes: bool = False) -> bool:
+        """Whether each file of a copy has been read from the disk since that time.
 
-        A server that starts on a staged copy has a private one.
+        A server that starts on a staged copy has a private one, until its keeper has read the disk.
         """
         copy = self._store.usage.copies.get(version)
-        return copy is not None and (copy.staged or bool(copy.files and not _stale_files(copy, since)))
+        return bool(copy and (copy.staged or (copy.files and not _stale_files(copy, since, counts_writes))))
 
     def confirm(
         self, urgent: Mapping[str, Confirmation], calm: Mapping[str, Confirmation], now: float
@@ -201,7 +203,8 @@ class Verifier:
                 self._store.unmap([file])
                 self.checks.drop([file])
                 file.mark_read(-inf, file.stamp)
-                self._suspects[file], file.on_disk_at, self._suspected_at = None, -inf, now
+                file.forget_disk()
+                self._suspects[file], self._suspected_at = None, now
                 # A pass that is under way may have read the file before it went wrong.
                 for versions in [v for v, running in self._running.items() if file in running.files]:
                     self._cancel(versions)
@@ -381,7 +384,9 @@ class Verifier:
         if order.from_disk and file in done.checks:
             read_at = min(read_at, done.checks[file].began_at)
         if done.since < inf:
-            read_at = max(read_at, done.since)  # Rounding must not undo it.
+            file.written_at = max(file.written_at, done.since)
+            if read_at > -inf:
+                read_at = max(read_at, done.since)  # Rounding must not undo it.
         if read_at >= self._suspected_at or order.from_disk:
             file.on_disk_at = max(file.on_disk_at, read_at)
 
@@ -395,9 +400,11 @@ class Verifier:
 
     def _begin_confirming(self, copy: Copy, wish: Confirmation, now: float, gently: bool) -> None:
         if copy.version not in self._confirming:
-            files = [file for file in _stale_files(copy, wish.since) if file not in wish.spared]
+            files = [f for f in _stale_files(copy, wish.since, wish.counts_writes) if f not in wish.spared]
             since = min(now, max(wish.since, self._suspected_at))
-            self._confirming[copy.version] = self._order([copy], files, now, True, gently, since=since)
+            self._confirming[copy.version] = self._order(
+                [copy], files, now, True, gently, since=since, counts_writes=wish.counts_writes
+            )
 
     def _end_confirming(self, version: str, now: float, is_over: bool = False) -> _Inspection:
         running = self._confirming.pop(version)
@@ -543,6 +550,7 @@ class Verifier:
         spared: Collection[str] = (),
         since: float = inf,
         carried: Mapping[HeldFile, Check] | None = None,
+        counts_writes: bool = False,
     ) -> _Inspection:
         """The copies in `spared` do not give up their memory for it. Only a start's check has `carried`."""
         places = {f: (c, f"{c.folder}/{f.holders[c]}") for c in copies for f in files if c in f.holders}
@@ -560,7 +568,7 @@ class Verifier:
         for check in checks.values():
             check.from_disk = from_disk
         leases = {places[file][1]: check.number for file, check in checks.items()}
-        order = Inspect(job, folders, entries, mappings, from_disk, gently, age_s, leases)
+        order = Inspect(job, folders, entries, mappings, from_disk, gently, age_s, leases, counts_writes)
         read = [f for f in places if (from_disk or not f.resident) and f not in (carried or ())]
         is_routine = not from_disk and _are_few_and_small(read) and all(f.read_at > -inf for f in read)
         total = 0 if is_routine else sum(file.entry.bytes for file in read)
@@ -608,5 +616,5 @@ def _are_few_and_small(files: Collection[HeldFile]) -> bool:
     return len(files) <= ROUTINE_READ[0] and total_bytes <= ROUTINE_READ[1]
 
 
-def _stale_files(copy: Copy, since: float) -> list[HeldFile]:
-    return [file for file in copy.files.values() if file.on_disk_at < since]
+def _stale_files(copy: Copy, since: float, counts_writes: bool) -> list[HeldFile]:
+    return [file for file in copy.files.values() if file.seen_at(counts_writes) < since]

@@ -92,11 +92,13 @@ def test_a_slow_read_before_the_launch_is_explained_and_holds_up_no_other_pin():
     assert scene.report.resident == ("m:1",)
 
 
-def test_what_was_fetched_for_a_start_is_not_read_back():
+def test_what_was_fetched_for_a_start_is_read_back_only_behind_its_server():
     scene = Scene(memory_bytes=1000 * MB)
-    start = placed(scene)
+    launch(scene, start := placed(scene))
+    scene.settle(scene.agent.server_chores)
+    assert (scene.phase(start), scene.holding(start).reason, scene.agent.hashed) == (Phase.READY, None, [])
     scene.settle()
-    assert (scene.phase(start), scene.agent.hashed) == (Phase.READY, [])
+    assert scene.agent.hashed == ["a", "b"]
 
 
 def test_rot_beneath_a_small_copy_is_repaired_before_its_pin():

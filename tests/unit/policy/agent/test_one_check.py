@@ -239,8 +239,10 @@ def test_a_long_read_of_the_shared_files_does_not_outlast_what_was_read_back(sce
 
 def test_a_copy_that_the_page_cache_holds_is_left_there():
     scene = Scene(memory_bytes=300 * MB)
-    assert server(scene, "engine").finish(scene) and reads(scene) == 0
-    assert not any(scene.agent._carried.values())
+    (pinned := server(scene, "engine")).go_on()
+    while not pinned.is_given():
+        scene.agent.chores()[0]()
+    assert reads(scene) == 0 and not any(scene.agent._carried.values())
 
 
 def test_damage_that_a_custodians_read_finds_ends_the_check(scene):

@@ -8,6 +8,7 @@ from tests.support.agent.scene import MB, Scene, order
 from weightline.policy.agent import events
 from weightline.policy.agent.locks import LONGEST_DELAY_S, REST_RATIO
 from weightline.records.loads import MAIN
+from weightline.records.manifests import Manifest
 from weightline.records.pods import COPY_DAMAGED
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import Phase
@@ -139,6 +140,59 @@ def test_no_private_copy_gives_way_to_a_shared_file_whose_disk_was_not_read():
     while chores := scene.agent.chores():
         chores[-1]()
     assert scene.holding(start).reason.cause == COPY_DAMAGED
+
+
+def warmed_in_part(scene: Scene) -> Manifest:
+    """Of its two files, only the first has been written."""
+    scene.want(model := manifest_of("new:1", early=150 * MB, late=150 * MB))
+    while "early" not in scene.agent.fetched:
+        scene.agent.chores()[0]()
+    scene.wait(1)
+    return model
+
+
+def until_given(scene: Scene, start: str) -> None:
+    while start not in scene.agent.launches and scene.phase(start) not in (Phase.REJECTED, Phase.EXITED):
+        if scene.phase(start) is Phase.PINNED and scene.starts[start].state is State.QUEUED:
+            scene.place(start)
+        scene.agent.chores()[-1]()
+
+
+@pytest.mark.parametrize("joins", [False, True])
+def test_a_server_is_shielded_from_what_a_fetch_wrote_and_waits_for_no_read(scene, joins):
+    model = warmed_in_part(scene) if joins else manifest_of("new:1", early=150 * MB)
+    scene.agent.misses_writes.add("late" if joins else "early")
+    scene.agent.rot_beneath("early")
+    until_given(scene, start := scene.queue(model, runtime="held"))
+    server = scene.agent.servers[start]
+    assert not scene.agent.hashed and server.unconfirmed
+    assert scene.agent._locked_files() == {*server.files.values()}
+    scene.settle()
+    assert scene.holding(start).reason.cause == COPY_DAMAGED
+
+
+@pytest.mark.parametrize("runtime", ["engine", "pin", "held"])
+@pytest.mark.parametrize("rots", [False, True])
+def test_with_no_shield_it_waits_only_for_what_was_written_before_its_request(scene, runtime, rots):
+    scene.agent.can_lock, model = False, warmed_in_part(scene)
+    if rots:
+        scene.agent.rot_beneath("early")
+    until_given(scene, start := scene.queue(model, runtime=runtime))
+    if rots:
+        assert start not in scene.agent.launches or not scene.agent.rotten
+    else:
+        assert scene.agent.hashed == ["early"]
+        scene.settle()
+        assert "late" in scene.agent.hashed and not scene.agent.servers[start].unconfirmed
+
+
+def test_a_held_server_is_let_go_only_on_a_read_although_its_copy_is_newer_than_its_request(scene):
+    scene.agent.misses_writes.add("c")
+    until_given(scene, start := scene.queue(OTHER, runtime="held"))
+    server = scene.agent.servers[start]
+    scene.agent.tell(events.ReadsWaiting(start))
+    scene.settle()
+    assert server.unconfirmed and scene.holding(start).reason.cause == COPY_DAMAGED
 
 
 def test_after_a_failed_read_the_pages_stay_locked_until_the_server_has_gone(scene):

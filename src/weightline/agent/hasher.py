@@ -1,4 +1,4 @@
-"""Hashes a span of a file, in the agent or in a worker process that does nothing else.
+"""Hashes a span of a file, in the agent, in a keeper, or in a worker process that does nothing else.
 
 Threads trade the interpreter lock twice for each piece, and beyond about four of them that costs more than
 it gains. Workers start in milliseconds because this module imports next to nothing.
