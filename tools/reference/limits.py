@@ -8,6 +8,7 @@ from weightline.catalog.operations import MAX_CONTROLLERS
 from weightline.controller.api import connections, eventlog, inputs, replies, server, starts
 from weightline.controller.leader import history, sizes
 from weightline.etcd.supervisor.upkeep import Limits
+from weightline.origin import folders, http_server, strangers
 from weightline.policy.sites.membership import MOST_SITES
 from weightline.records import changes, deadlines, limits, manifests, names, retention, teams
 from weightline.records.starts import MAX_MEMBERS
@@ -105,6 +106,13 @@ _LIMITS: dict[str, list[_Limit]] = {
             size(connections.STRANGERS_BYTES),
             "The largest and the idlest are closed.",
         ),
+    ],
+    "Weightline's own origin": [
+        ("Connections", http_server.MOST_CONNECTIONS, "Further callers wait their turn."),
+        ("Connections that have shown no token", strangers.MOST_STRANGERS, "The oldest are closed."),
+        ("A request's line and headers", size(http_server.HEAD_BYTES)),
+        ("Writes under way in one folder", folders.MOST_WRITES, "One more gets 503."),
+        ("Requests under way in one of two folders", folders.MOST_OF_ONE_FOLDER, "One more gets 503."),
     ],
 }
 

@@ -45,6 +45,7 @@ SHORT_LISTING, LONG_LISTINGS_AT_ONCE = 64, 2
 """Each key takes a turn at the interpreter lock, so more long listings would make every request late."""
 _TURN_S = 0.002
 """Readers take turns of this long, so even hundreds of them each hear something every second."""
+_LIST_OF_PARTS_BYTES = 4 * 1024 * 1024
 _RANGE = re.compile(r"bytes=(\d{0,18})-(\d{0,18})")
 
 log = logging.getLogger(__name__)
@@ -80,7 +81,9 @@ class StandIn:
 
     def answer(self, request: Request) -> Reply | None:
         try:
-            reply = self._route(request, self._authorise(request))
+            holder = self._authorise(request)
+            request.trust()
+            reply = self._route(request, holder)
         except Refusal as refusal:
             reply = error_reply(refusal.status, str(refusal))
         except ConnectionError:
@@ -301,6 +304,8 @@ class StandIn:
 
     def _complete(self, request: Request, key: str, upload_id: str) -> Reply:
         upload = self._uploads.get(upload_id, key)
+        if request.body_bytes > _LIST_OF_PARTS_BYTES:
+            raise Refusal(HTTPStatus.BAD_REQUEST, "the list of parts is too long")
         upload.close(b"".join(map(bytes, request.blocks())).count(b"<PartNumber>"))
         try:
             created = self._disk.keep(key, upload.draft)
