@@ -301,7 +301,7 @@ class Fetch:
         self._keep(piece, memoryview(b"".join(parts)))
 
     async def _read_origin(self, piece: int) -> list[bytes]:
-        origin, (digest, chunk) = self._context.origin, self._pieces[piece]
+        origin, (digest, chunk) = self._context.stores, self._pieces[piece]
         if piece == LISTS:
             return await asyncio.gather(*(origin.chunk_list(file.entry) for file in self._files.values()))
         entry = self._files[digest].entry

@@ -32,7 +32,7 @@ from weightline.origin.stores import Stores
 async def never(self, records):
     return []
 Stores.look_for_marks = never
-Stores.with_those_of = lambda self, *_, but: [self]
+Stores.with_those_of = lambda self, *_, but: [self.origin]
 """,
 }
 

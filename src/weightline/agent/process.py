@@ -137,7 +137,7 @@ class Agent:
         self._transfers = Transfers(config, network, FloatCodec())
         self._transfers.on_damage = lambda digest: self._emit(events.DamageSuspected(digest))
         soon = asyncio.get_running_loop().call_soon_threadsafe
-        self._transfers.context.origin.on_lost = lambda sha256: soon(self._store_lacked, sha256)
+        self._transfers.context.stores.on_lost = lambda sha256: soon(self._store_lacked, sha256)
         # An import is not held to the link's rate.
         disk = Disk(
             home, None if config.import_dirs else config.link_bytes_per_s or float("inf"), config.memory_dir
@@ -153,7 +153,7 @@ class Agent:
             self._emit,
             self._state.holdings.teams,
             self._state.holdings.hub_entries,
-            SharedCaches(self._state.holdings.shared_cache, reader.origin, reader.submit, config.cache_bytes),
+            SharedCaches(self._state.holdings.shared_cache, reader.stores, reader.submit, config.cache_bytes),
         )
         self._pods = PodService(root, self._state, tasks, self._emit, config.memory_dir)
         remembered = self._known.addresses or directory.known_controllers(root)

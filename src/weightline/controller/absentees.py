@@ -113,7 +113,7 @@ class Absentees:
     async def _require_pulses(self, away: Collection[str]) -> None:
         """Until a site has noticed that its pulse is lost, the rounds in that store still look whole."""
         traces = [trace_of(self._state), *map(self._heard, {*nearest_trusted(self._core.sites)} - {*away})]
-        for store in self._core.origin.every:
+        for store in self._core.stores.every:
             pulses = {each.pulses.get(store.hashed_as) for each in traces} - {None}
             if pulses.difference(await whole_sizes(store.bucket, pulses_folder(store))):
                 raise _unknown(f"{store.bucket.access.url} seems to have been set back")
@@ -139,7 +139,7 @@ class Absentees:
             bench_of(known), [seat_of(each) for name, each in known.items() if name not in sites]
         ):
             raise _unknown("most trusted sites are away")
-        if not self._imports.seat or any(mirror.is_away for mirror in core.origin.mirrors):
+        if not self._imports.seat or any(mirror.is_away for mirror in core.stores.mirrors):
             raise _unknown("a mirror is away too, or this site's upgrade is unfinished")
 
         async def record_of(site: str) -> tuple[Rounds, Had]:
@@ -158,7 +158,7 @@ class Absentees:
         return await self._ledgers(wanted[0])[0].had(wanted[1])
 
     def _ledgers(self, site: str) -> list[Ledger]:
-        return [Ledger(store, seat_of(self._state.sites[site])) for store in self._core.origin.every]
+        return [Ledger(store, seat_of(self._state.sites[site])) for store in self._core.stores.every]
 
 
 def _clusters_in(records: Records) -> frozenset[str]:

@@ -39,7 +39,7 @@ class Backups:
     """A guest and a drill take none, since they cannot write to the origin."""
 
     def __init__(self, core: Basics) -> None:
-        self._core, self._catalog, self._bucket = core, core.catalog, core.origin.bucket
+        self._core, self._catalog = core, core.catalog
         self._every_s = core.config.backup_every_s
         self._series = 0, 0
         self._newest: Label | None = None
@@ -83,8 +83,8 @@ class Backups:
             self._needed_since = None
             return
         self._needed_since = self._needed_since if has_settled else core.monotonic()
-        secret, cluster = await self._secret(), catalog.cluster
-        found = await backups.listed(self._bucket, cluster)
+        secret, cluster, origin = await self._secret(), catalog.cluster, core.origin.bucket
+        found = await backups.listed(origin, cluster)
         await catalog.barrier()
         whole = [each.label for each in found if each.is_whole]
         self._follow_series(whole)
@@ -97,18 +97,18 @@ class Backups:
             is_due = abs(core.now() - self._newest.taken_at) > self._every_s * (1 - 0.5 / LOOKS_A_PERIOD)
         if is_due and core.leader() == core.config.name and not catalog.recovering:
             unfinished = (each for each in found if not each.is_whole and each.label.series <= self._series)
-            await backups.delete(self._bucket, unfinished)
-            await self._take(secret, cluster)
-        for mirror in core.origin.mirrors if core.leader() == core.config.name else ():
+            await backups.delete(origin, unfinished)
+            await self._take(origin, secret, cluster)
+        for mirror in core.stores.mirrors if core.leader() == core.config.name else ():
             if self._newest and not mirror.is_away:
-                await self._copy(self._newest, mirror.bucket)
+                await self._copy(self._newest, origin, mirror.bucket)
 
-    async def _copy(self, label: Label, mirror: Bucket) -> None:
+    async def _copy(self, label: Label, origin: Bucket, mirror: Bucket) -> None:
         there = await backups.listed(mirror, label.cluster)
         if not any(each.label == label and each.is_whole for each in there):
-            for each in await backups.listed(self._bucket, label.cluster):
+            for each in await backups.listed(origin, label.cluster):
                 for key in each.keys if each.label == label else ():
-                    await mirror.put(key, await self._bucket.get(key))
+                    await mirror.put(key, await origin.get(key))
             there = await backups.listed(mirror, label.cluster)
             whole = [each for each in there if each.is_whole]
             unfinished = (each for each in there if not each.is_whole and each.label < label)
@@ -121,18 +121,18 @@ class Backups:
         is_set_back = any(each.series == series and each.revision > self._catalog.revision for each in labels)
         self._series = generation, series[1] + is_set_back
 
-    async def _take(self, secret: bytes, cluster: str) -> None:
+    async def _take(self, origin: Bucket, secret: bytes, cluster: str) -> None:
         catalog, now = self._catalog, int(self._core.now())
         if (catalog.cluster, catalog.generation) != (cluster, self._series[0]):
             return
         label = Label(cluster, *self._series, catalog.revision, now, backups.id_of(secret))
         # Compaction waits for as long as it is open.
         async with aclosing(await operations.back_up(catalog)) as blocks:
-            await backups.write(self._bucket, secret, label, blocks)
-        whole = [each for each in await backups.listed(self._bucket, cluster) if each.is_whole]
+            await backups.write(origin, secret, label, blocks)
+        whole = [each for each in await backups.listed(origin, cluster) if each.is_whole]
         if any(each.label == label for each in whole):
             self._newest = label
-            await backups.delete(self._bucket, outlived(whole, self._series))
+            await backups.delete(origin, outlived(whole, self._series))
 
     async def readable(self) -> list[Backup]:
         return (await self._readable())[1]
@@ -141,13 +141,13 @@ class Backups:
         """The newest first. They are known by their key, since an empty controller may have another id."""
         key_id, stores, wanted = (
             backups.id_of(await self._secret()),
-            self._core.origin,
+            self._core.stores,
             self._core.config.mirror,
         )
         configured = {FIRST_NAME: Mirror(FIRST_NAME, wanted.url, wanted.options)} if wanted else {}
         mirrors = in_use((configured | self._core.recovery.facts.mirrors).values())
         failures = []
-        for bucket in (self._bucket, *(stores.open(each).bucket for each in mirrors)):
+        for bucket in (stores.origin.bucket, *(stores.open(each).bucket for each in mirrors)):
             try:
                 found = [
                     each

@@ -10,6 +10,7 @@ from weightline.controller.origin_probe import OriginProbe
 from weightline.controller.origin_tokens import OriginTokens
 from weightline.controller.recovery import Recovery
 from weightline.net.pki.tokens import TokenFile
+from weightline.origin.store import Origin
 from weightline.origin.stores import Stores
 from weightline.protocol.messages import Answer, Query
 from weightline.records.commands import Command, Outcome
@@ -23,7 +24,7 @@ class Basics(Protocol):
 
     config: ControllerConfig
     catalog: Catalog
-    origin: Stores
+    stores: Stores
     origin_probe: OriginProbe
     origin_tokens: OriginTokens
     sites: Sites
@@ -34,6 +35,9 @@ class Basics(Protocol):
     now: Callable[[], float]
     monotonic: Callable[[], float]
     ask: Callable[[str, Query], Awaitable[Answer]]
+
+    @property
+    def origin(self) -> Origin: ...
 
     @property
     def tokens(self) -> TokenFile: ...

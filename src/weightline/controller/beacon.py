@@ -17,6 +17,7 @@ from weightline.common import checked_json
 from weightline.etcd.gossip import Membership
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket
+from weightline.origin.stores import Stores
 from weightline.origin.uses import STILL_INDEXED
 from weightline.records.levels import INDEX_LEVEL
 from weightline.records.reasons import Code, WeightlineError
@@ -32,10 +33,10 @@ log = logging.getLogger(__name__)
 
 
 class Beacon:
-    def __init__(self, catalog: Catalog, bucket: Bucket, cluster: Callable[[], str]) -> None:
+    def __init__(self, catalog: Catalog, stores: Stores, cluster: Callable[[], str]) -> None:
         """`cluster` gives the id, or nothing in a guest or a drill, which may not write to the origin."""
         self._catalog, self._replica = catalog, catalog.replica
-        self._bucket = bucket
+        self._stores = stores
         self._cluster = cluster
         self._told: object = None
         self._rivals: dict[str, float] = {}
@@ -58,7 +59,8 @@ class Beacon:
         with _whatever_the_origin_does():
             async with asyncio.timeout(patience_s):
                 if self._cluster():
-                    self._replica.rejoin.hear_of((await self._read()).values())
+                    found = await beacons_of(self._stores.origin.bucket, self._cluster())
+                    self._replica.rejoin.hear_of(found.values())
                     return True
         return False
 
@@ -69,20 +71,17 @@ class Beacon:
             async with asyncio.timeout(PATIENCE_S), self._writing:
                 own = replace(rejoin.own.membership, generation=catalog.generation)
                 is_latest = catalog.loaded and rejoin.known_generation(monotonic()) == own.generation
-                if (
-                    is_latest
-                    and ((own, self._bucket.access) != self._told or self._rivals)
-                    and self._cluster()
-                ):
-                    await self._write(own)
-                    self._told = own, self._bucket.access
+                bucket = self._stores.origin.bucket
+                if is_latest and ((own, bucket) != self._told or self._rivals) and self._cluster():
+                    await self._write(bucket, own)
+                    self._told = own, bucket
 
     async def foretell(self, grown: Membership) -> None:
         """Comes before the commit, so that no other controller has a write of which the origin is unaware."""
         if self._cluster():
             content = checked_json.encode(replace(grown, generation=self._catalog.generation))
             try:
-                await self._bucket.put(f"{self._folder}/{layout.new_id()}", content)
+                await self._stores.origin.bucket.put(f"{self._folder}/{layout.new_id()}", content)
             except WeightlineError as error:
                 message = f"a cluster of one controller gains another only once the origin knows: {error}"
                 raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
@@ -93,22 +92,19 @@ class Beacon:
         if 2 * len(self._replica.rejoin.absent(monotonic())) > len(self._replica.members):
             await asyncio.sleep(LOOK_EVERY_S + PATIENCE_S)
 
-    async def _write(self, own: Membership) -> None:
+    async def _write(self, bucket: Bucket, own: Membership) -> None:
         is_upgraded = self._catalog.format >= INDEX_LEVEL
-        found = await self._read()
+        found = await beacons_of(bucket, self._cluster())
         if own not in found.values() and (own.version or self._catalog.has_lost_writes):
             suffix = STILL_INDEXED * (is_upgraded and all(key.endswith(STILL_INDEXED) for key in found))
-            await self._bucket.put(f"{self._folder}/{layout.new_id()}{suffix}", checked_json.encode(own))
+            await bucket.put(f"{self._folder}/{layout.new_id()}{suffix}", checked_json.encode(own))
         rejoin, now = self._replica.rejoin, monotonic()
         self._rivals = {k: self._rivals.get(k, now) for k in found if found[k].generation > own.generation}
         is_unanimous = not rejoin.absent(now) and rejoin.known_generation(now) == own.generation
         for key, each in found.items():
             is_lost = is_unanimous and now - self._rivals.get(key, now) > LATE_NEWS_S
             if is_lost or (each.generation, each.version) < (own.generation, own.version):
-                await self._bucket.delete(key)
-
-    async def _read(self) -> dict[str, Membership]:
-        return await beacons_of(self._bucket, self._cluster())
+                await bucket.delete(key)
 
     @property
     def _folder(self) -> str:

@@ -48,6 +48,7 @@ from weightline.net.pki.identity import Role
 from weightline.net.pki.tokens import TokenFile
 from weightline.origin.evidence import Evidence
 from weightline.origin.examiner import Examiner
+from weightline.origin.store import Origin
 from weightline.origin.stores import Stores
 from weightline.policy.scheduler.liveness import SUSPICION_PATIENCE
 from weightline.policy.scheduler.settings import Amendment
@@ -110,16 +111,9 @@ class Core:
 
     def _build_scheduling(self, amend: Amendment | None) -> None:
         config, clock, catalog, world = self.config, self._clock, self.catalog, self._surroundings
-        self.origin = origin = Stores(config.origin, world.network)
-        self.origin_probe: OriginProbe = OriginProbe(
-            config.name, origin.bucket, lambda: not self.names.is_guest
-        )
-        self.origin_tokens = OriginTokens(
-            config.agent_origin,
-            origin.bucket,
-            lambda: [each.bucket for each in origin.mirrors],
-            lambda: self.recovery.facts.lapsed,
-        )
+        self.stores = stores = Stores(Origin(config.origin, world.network))
+        self.origin_probe: OriginProbe = OriginProbe(config.name, stores, lambda: not self.names.is_guest)
+        self.origin_tokens = OriginTokens(config.agent_origin, stores, lambda: self.recovery.facts.lapsed)
         self.telemetry = telemetry = Telemetry(self._presence_changed)
         links = config.name, world.credentials, world.network, clock, self.replica, catalog
         self._mesh = mesh = Mesh(*links, self._receive, self._dialled, lambda: self._health.fit)
@@ -135,7 +129,7 @@ class Core:
         self.submit = self._submitter.submit
 
     def _build_sites(self) -> None:
-        clock, world, origin = self._clock, self._surroundings, self.origin
+        clock, world, stores = self._clock, self._surroundings, self.stores
         home = Home(
             self.config,
             self.catalog,
@@ -149,24 +143,24 @@ class Core:
             self._mesh.send,
             lambda: self.recovery.is_drill,
         )
-        self.sites = sites = Sites(home, Joining(home, origin.bucket, lambda: self.recovery.secure()))
-        self.recovery: Recovery = Recovery(self.config, self.catalog, origin, self._submitter, sites)
+        self.sites = sites = Sites(home, Joining(home, stores, lambda: self.recovery.secure()))
+        self.recovery: Recovery = Recovery(self.config, self.catalog, stores, self._submitter, sites)
         recovery, leader = self.recovery, self._leadership
         self._feeding = Feeding(sites, leader.entrances, self.telemetry.flows, leader.wake)
         self._hearsay = hearsay = Hearsay(sites, recovery.lists_at_origin, recovery.has_listed_rulings)
-        self.names: SharedNames = SharedNames(sites, origin, hearsay, recovery.secure)
+        self.names: SharedNames = SharedNames(sites, stores, hearsay, recovery.secure)
         self.survey = Survey(sites, hearsay, recovery.lists_at_origin)
-        Newcomers(sites, origin, hearsay, recovery.saver_ids)
-        self._proofs: Proofs = Proofs(sites, self.names, origin, lambda hashes: self.audit.look_into(hashes))
+        Newcomers(sites, stores, hearsay, recovery.saver_ids)
+        self._proofs: Proofs = Proofs(sites, self.names, stores, lambda hashes: self.audit.look_into(hashes))
         losses = Losses(sites, lambda: self.audit.broken())
         self.audit: Audit = Audit(
             self.catalog,
-            Examiner(origin.bucket, origin.copies),
+            lambda origin: Examiner(origin.bucket, origin.copies),
             self.submit,
             self._leads,
             self.now,
             self.telemetry.reports,
-            origin,
+            stores,
             ask_trusted_site=self._proofs.damage_for_guest,
             found_elsewhere=losses.found_elsewhere,
             site_with=losses.site_with,
@@ -196,17 +190,17 @@ class Core:
             catalog,
             telemetry,
             self.ask,
-            self.origin,
+            self.stores,
             lambda hashes, files: self.shared_files.uses_of(hashes, files),
             lambda version: self.consents.repeat_purge(version),
         )
         self._other_versions = self._holders.other_versions
-        self.shared_files: SharedFiles = SharedFiles(sites, self._holders, self.origin)
+        self.shared_files: SharedFiles = SharedFiles(sites, self._holders, self.stores)
         self._senior_sites = SeniorSites(sites, self._holders, self._proofs)
         self._visitors = Visitors(
             sites, self._sessions.revocations, telemetry, self._questions, self.names.make_known
         )
-        evidence = partial(Evidence, self.origin, keeps_reads=True)
+        evidence = partial(Evidence, self.stores, keeps_reads=True)
         self.departures = Departures(
             catalog, self._holders, self.audit, evidence, telemetry.reports, self.monotonic, self.submit
         )
@@ -237,6 +231,11 @@ class Core:
             self.imports.borrowers,
             self.absentees.excuse,
         )
+
+    @property
+    def origin(self) -> Origin:
+        """The present one, which a promotion replaces."""
+        return self.stores.origin
 
     @cached_property
     def tokens(self) -> TokenFile:

@@ -83,7 +83,7 @@ class Imports:
         """A lost store or a removed site takes marks and loans with it, so rounds from before are void."""
         removed = (s for s in self._state.sites.values() if not s.guest and (s.removed or s.tenure))
         seats = (f"{site.name} {site.tenure - (not site.removed)}" for site in removed)
-        return tuple(sorted((*(store.hashed_as for store in self._core.origin.every), *seats)))
+        return tuple(sorted((*(store.hashed_as for store in self._core.stores.every), *seats)))
 
     @property
     def awaits_first_round(self) -> bool:
@@ -151,7 +151,7 @@ class Imports:
             taken = self._state.taken.get(name)
             peers = [*filter(sites.is_reachable, nearest_trusted(sites))]
             peers.sort(key=lambda site: not (sites.holds(site, name) or (taken and taken.site == site)))
-            mirrors = (m for m in core.origin.mirrors if m.hashed_as in present.scope and not m.is_away)
+            mirrors = (m for m in core.stores.mirrors if m.hashed_as in present.scope and not m.is_away)
             wanted = Wanted(name, present.number, present.generation == core.catalog.generation)
             tries = [
                 partial(Ledger(s, present.name).mark, present.number, name) for s in (core.origin, *mirrors)
@@ -216,7 +216,7 @@ class Imports:
             await asyncio.sleep(LOOK_S)
             present = round_of(self._state) if self._sites.home.leads and self.seat else None
             if present and present.generation == self._core.catalog.generation:
-                pulses = (within(self._pulse(store), LOOK_S) for store in self._core.origin.every)
+                pulses = (within(self._pulse(store), LOOK_S) for store in self._core.stores.every)
                 await asyncio.gather(*pulses, return_exceptions=True)
 
     async def _pulse(self, store: Origin) -> None:
@@ -238,7 +238,7 @@ class Imports:
         return any(self._sites.summary(peer, MIRRORS) is None for peer in peers)
 
     async def _is_sound(self, present: ImportRound) -> bool:
-        ledgers = [Ledger(store, present.name) for store in self._core.origin.every]
+        ledgers = [Ledger(store, present.name) for store in self._core.stores.every]
         rounds = await in_parallel(Ledger.rounds, ledgers)
         before, self._bars = (
             self._bars,
@@ -271,7 +271,7 @@ class Imports:
                 await self.end_round([self._core.origin])
 
     async def _begin_round(self) -> None:
-        core, catalog, state, stores = self._core, self._core.catalog, self._state, self._core.origin.every
+        core, catalog, state, stores = self._core, self._core.catalog, self._state, self._core.stores.every
         await core.barrier()
         await core.await_fleet()  # A restored catalog learns what runs only from its machines.
         await core.names.import_adopted()

@@ -13,6 +13,7 @@ from weightline.etcd.lasting import Lasting, Written
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.listing import read_listed, whole_sizes
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
@@ -43,8 +44,8 @@ class _Folder(NamedTuple):
 class LastingLists:
     """Guests' lists lie apart from those of other clusters, so nobody else ever believes them."""
 
-    def __init__(self, bucket: Bucket, sites: Sites) -> None:
-        self._bucket = bucket
+    def __init__(self, stores: Stores, sites: Sites) -> None:
+        self._store: Callable[[], Bucket] = lambda: stores.origin.bucket
         self._sites = sites
         self._written = ""
         self._folders: dict[tuple[Bucket, str], _Folder] = {}
@@ -62,7 +63,7 @@ class LastingLists:
 
     async def write(self, controller: str, facts: Lasting) -> None:
         folder = f"{layout.CATALOGS}/{facts.cluster}/{controller}"
-        await self._update(self._bucket, folder, facts)
+        await self._update(self._store(), folder, facts)
         self._written = folder
 
     async def copy_to(self, mirror: Bucket, controller: str, facts: Lasting) -> None:
@@ -71,19 +72,19 @@ class LastingLists:
 
     async def copied_at(self, clusters: Collection[str]) -> float:
         """When this store last got one of their lists as a mirror, or 0."""
-        keys = [k for each in clusters for k in await whole_sizes(self._bucket, f"{layout.CATALOGS}/{each}")]
+        keys = [k for each in clusters for k in await whole_sizes(self._store(), f"{layout.CATALOGS}/{each}")]
         ids = (layout.id_in(key) for key in keys if key.split("/")[3].startswith(_COPIED))
         return max(map(layout.made_at, filter(None, ids)), default=0.0)
 
     def at(self, store: Bucket) -> "LastingLists":
         lists = shallow_copy(self)
-        lists._bucket = store
+        lists._store = lambda: store
         return lists
 
     async def is_as_written(self) -> bool:
-        """It is not if the origin has been restored from a backup, or has lost its disk."""
-        left = self._folders.get((self._bucket, self._written))
-        return left is None or await self._bucket.sizes(self._written) == left.sizes
+        """It is not if the origin has been restored from a backup, has lost its disk, or is a new one."""
+        left = self._folders.get((store := self._store(), self._written))
+        return await store.sizes(self._written) == left.sizes if left else not self._written
 
     async def read_as_guest(self, cluster: str) -> Lasting:
         return await ask_any(self._sites, RECALL, cluster) or Lasting()
@@ -93,7 +94,7 @@ class LastingLists:
 
     async def _keep_for(self, guest: Site, facts: Lasting) -> bool:
         folder = _folder_of(guest)
-        await self._rewrite(folder, await _sizes(self._bucket, folder), facts, MAX_BODY_BYTES)
+        await self._rewrite(folder, await _sizes(self._store(), folder), facts, MAX_BODY_BYTES)
         return True
 
     async def _recall_for(self, guest: Site, cluster: str) -> Lasting:
@@ -104,7 +105,7 @@ class LastingLists:
         read: set[str] = set()
         # A live cluster writes a longer list and then deletes the old one, perhaps just after it was listed.
         for _ in range(_LISTINGS):
-            sizes = await whole_sizes(self._bucket, folder)
+            sizes = await whole_sizes(self._store(), folder)
             keys = [key for key in sizes if key not in read and is_wanted(key)]
             found = await in_parallel(self._download, [(key, sizes[key]) for key in keys])
             read.update(keys)
@@ -140,11 +141,11 @@ class LastingLists:
         content = checked_json.encode(merged)
         if most_bytes and len(content) > most_bytes:
             raise WeightlineError(Code.TOO_LARGE, f"a guest's list holds at most {most_bytes:,} bytes")
-        return await _replace(self._bucket, folder, content, old)
+        return await _replace(self._store(), folder, content, old)
 
     async def _download(self, listed: tuple[str, int]) -> Lasting | None:
         """None if it has been deleted. One that is damaged counts as empty."""
-        if (content := await read_listed(self._bucket, *listed)) is None:
+        if (content := await read_listed(self._store(), *listed)) is None:
             return None
         try:
             return lasting.decode(content)

@@ -63,7 +63,7 @@ log = logging.getLogger(__name__)
 class Mirrors:
     def __init__(self, core: Basics) -> None:
         self._core = core
-        self._catalog, self._sites, self._stores = core.catalog, core.sites, core.origin
+        self._catalog, self._sites, self._stores = core.catalog, core.sites, core.stores
         self._problems: dict[str, str] = {}
         """By a mirror's id: why it did not answer this controller."""
         self._revoked_due: dict[str, float] = {}
@@ -179,7 +179,7 @@ class Mirrors:
                 await self._check_host(store)
                 if recalled := await self._recall(store):
                     return recalled
-                present = [self._stores, *(each for each in self._stores.mirrors if not each.is_away)]
+                present = [self._stores.origin, *(each for each in self._stores.mirrors if not each.is_away)]
                 await check_mirror(store, present, core.recovery.saver_ids() - {""})
         except TimeoutError:
             raise WeightlineError(Code.BAD_REQUEST, f"{mirror.url} or the origin does not answer") from None
@@ -199,7 +199,11 @@ class Mirrors:
 
     def _record_for(self, name: str, body: MirrorBody) -> Mirror:
         check_name("mirror", name)
-        url, sites, origin = body.url.rstrip("/"), self._catalog.state.sites, self._stores.bucket.access
+        url, sites, origin = (
+            body.url.rstrip("/"),
+            self._catalog.state.sites,
+            self._stores.origin.bucket.access,
+        )
         try:
             refuse_plain_http("url", url)
             if "://" not in url or "?" in url or urlsplit(url).password:
@@ -301,7 +305,7 @@ class Mirrors:
         """What a promotion needs beside claims and holds, and what an own store needs to judge tokens."""
         await self._core.recovery.copy_facts_to(mirror.bucket)
         if mirror.bucket.access.token_file and self._has_turn():
-            origin, bucket = self._stores.bucket, mirror.bucket
+            origin, bucket = self._stores.origin.bucket, mirror.bucket
             # Each cluster tells the mirrors of its own revocations at once, so a long list can wait.
             is_due = self._core.monotonic() >= self._revoked_due.get(mirror.id, 0.0)
             folders = [SUSPENDED, *[REVOKED] * is_due]

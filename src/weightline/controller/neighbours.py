@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import defaultdict
 
 from weightline.controller.basics import Basics
 from weightline.etcd.lasting import Lasting
@@ -16,7 +17,7 @@ log = logging.getLogger(__name__)
 
 
 async def keep_telling_neighbours(core: Basics) -> None:
-    catalog, told = core.catalog, set[str]()
+    catalog, told = core.catalog, defaultdict[object, set[str]](set)
     looked: object = None
     while True:
         await asyncio.sleep(TICK_S)
@@ -25,7 +26,7 @@ async def keep_telling_neighbours(core: Basics) -> None:
         if leads and occasion != looked and not (core.recovery.is_drill or core.names.is_guest):
             looked = occasion
             try:
-                await _tell(core, told)
+                await _tell(core, told[core.origin])
             except Exception as error:  # Nothing that the origin answers may stop the controller.
                 log.debug("cannot tell other clusters of this one yet: %s", error)
 

@@ -4,8 +4,8 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from weightline.origin.bucket import Bucket
 from weightline.origin.listing import leave_witness
+from weightline.origin.stores import Stores
 from weightline.records.reasons import WeightlineError
 
 PROBE_EVERY_S = 5.0
@@ -15,10 +15,10 @@ USUAL_S, ANSWER_WITHIN_S = 1.0, 10.0
 class OriginProbe:
     """Looks for the origin's witness every few seconds. Two failures in a row raise a notice."""
 
-    def __init__(self, controller: str, bucket: Bucket, is_needed: Callable[[], bool]) -> None:
+    def __init__(self, controller: str, stores: Stores, is_needed: Callable[[], bool]) -> None:
         self._is_needed = is_needed
         self._controller = controller
-        self._bucket = bucket
+        self._stores = stores
         self._failures = 0
         self._problem = ""
         self._asked_at: float | None = None
@@ -45,15 +45,16 @@ class OriginProbe:
 
     async def run(self) -> None:
         while True:
+            bucket = self._stores.origin.bucket
             self._asked_at = asyncio.get_running_loop().time()
             try:
                 async with asyncio.timeout(ANSWER_WITHIN_S):
                     if self._is_needed():
-                        await leave_witness(self._bucket)
+                        await leave_witness(bucket)
             except Exception as error:  # Nothing that the origin answers may stop the controller.
                 self._failures += 1
                 known = isinstance(error, WeightlineError)
-                self._problem = str(error) if known else f"{self._bucket.access.url}: {error!r}"
+                self._problem = str(error) if known else f"{bucket.access.url}: {error!r}"
             else:
                 self._failures, self._answered_at = 0, time.monotonic()
             self._asked_at = None

@@ -16,6 +16,7 @@ from weightline.origin.bucket import FEW_KEYS, Bucket
 from weightline.origin.listing import exists
 from weightline.origin.machine_tokens import REVOKED, machine_token, revocation_key
 from weightline.origin.passes import holder_of, pass_for
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.quorum import seats_apart
@@ -46,13 +47,11 @@ class OriginTokens:
     def __init__(
         self,
         agents_access: OriginAccess | None,
-        bucket: Bucket,
-        mirrors: Callable[[], list[Bucket]] = list,
+        stores: Stores,
         lapsed: Callable[[], frozenset[str]] = frozenset,
     ) -> None:
-        self.mirrors = mirrors
         self._access = agents_access
-        self._bucket = bucket
+        self._stores = stores
         self.lapsed = lapsed
         """A token never expires, so the origin must still refuse those that the catalog has dropped."""
         self._revoked: set[str] = set()
@@ -67,7 +66,7 @@ class OriginTokens:
         return machine_token(_standing_token(self._access.token_file), credential)
 
     def pass_for(self, holder: str, expires_at: float | None, now: float) -> str | None:
-        path = self._bucket.access.token_file
+        path = self._stores.origin.bucket.access.token_file
         return pass_for(holder, expires_at, _standing_token(path), now) if path else None
 
     def catalog_changed(self, transitions: list[Transition], sites: Mapping[str, Site] = {}) -> None:
@@ -84,7 +83,7 @@ class OriginTokens:
 
     def notices(self) -> list[str]:
         notices = []
-        for access in (self._access, self._bucket.access):
+        for access in (self._access, self._stores.origin.bucket.access):
             try:
                 if access and access.token_file:
                     _standing_token(access.token_file)
@@ -111,7 +110,8 @@ class OriginTokens:
     async def _tell_origin(self) -> None:
         self._revoked = self._revoked - self.lapsed()
         if (revoked := set(self._revoked)) or self.lapsed():
-            own = self._bucket, *(each for each in self.mirrors() if each.access.token_file)
+            mirrors = (each.bucket for each in self._stores.mirrors if each.bucket.access.token_file)
+            own = self._stores.origin.bucket, *mirrors
             # One store that is away must not keep the others from hearing of it.
             for failure in await asyncio.gather(
                 *(self._tell(each, revoked) for each in own), return_exceptions=True

@@ -14,7 +14,6 @@ from contextvars import ContextVar
 from msgspec.structs import replace
 
 from weightline.catalog.archive import with_files
-from weightline.common.config import OriginAccess
 from weightline.common.waiting import within
 from weightline.controller.basics import Basics
 from weightline.controller.leader.upkeep import Upkeep
@@ -23,7 +22,8 @@ from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.listing import exists, leave_witness, whole_sizes
 from weightline.origin.mirroring import files_of, sound_copies
-from weightline.origin.stores import MirrorStore
+from weightline.origin.store import Origin
+from weightline.origin.stores import MirrorStore, refuse_after_promotion
 from weightline.origin.tasks import in_parallel
 from weightline.policy.sites.quorum import bench_of, is_majority, seat_of
 from weightline.records.commands import RecordStores
@@ -39,7 +39,7 @@ HEAR = Call("hear_mirror", Mirror, bool)
 POLL_S, RETRY_S = 0.5, 2.0
 ANSWER_S = 3.0
 RECORDS_AT_ONCE = 500
-_BEGUN_AT = ContextVar[OriginAccess | None]("origin", default=None)
+_BEGUN_AT = ContextVar[Origin | None]("origin", default=None)
 
 log = logging.getLogger(__name__)
 
@@ -47,17 +47,17 @@ log = logging.getLogger(__name__)
 class Promotion:
     def __init__(self, core: Basics, mirrors: Mirrors, upkeep: Upkeep) -> None:
         self._mirrors, self._upkeep = mirrors, upkeep
-        self._core, self._catalog, self._stores, self._sites = core, core.catalog, core.origin, core.sites
+        self._core, self._catalog, self._stores, self._sites = core, core.catalog, core.stores, core.sites
         self._problem = ""
         self._sites.serve(HEAR, self._hear)
-        check_writable = self._stores.bucket.check_writable
+        check_writable = self._stores.check_writable
 
         def check() -> None:
             check_writable()
-            if _BEGUN_AT.get() not in (None, self._stores.bucket.access):
-                raise _unfinished("a mirror has just been made the origin; try again")
+            if _BEGUN_AT.get() not in (None, self._stores.origin):
+                refuse_after_promotion()
 
-        self._stores.bucket.check_writable = check
+        self._stores.check_writable = check
 
     @contextmanager
     def one_origin(self, deleting: bool = False) -> Iterator[None]:
@@ -70,7 +70,7 @@ class Promotion:
             )
             what = "its files stay, so purge again once" if deleting else "nothing can be saved until"
             raise _unfinished(f"the promoted mirror lacks the records of {whose}; {what} it has them")
-        token = _BEGUN_AT.set(self._stores.bucket.access)
+        token = _BEGUN_AT.set(self._stores.origin)
         try:
             yield
         finally:
@@ -160,7 +160,7 @@ class Promotion:
 
     async def _origin_answers(self) -> bool:
         with suppress(WeightlineError, TimeoutError):
-            return await within(exists(self._stores.bucket, layout.WITNESS), ANSWER_S)
+            return await within(exists(self._stores.origin.bucket, layout.WITNESS), ANSWER_S)
         return False
 
     async def _tell_majority(self, mirror: Mirror) -> str:
@@ -213,13 +213,13 @@ class Promotion:
         async def write_claim(version: Version) -> None:
             try:
                 claim = layout.Claim.of(await with_files(self._catalog, version))
-                await self._stores.mend_claim(claim, self._catalog.cluster, bool(state.sites))
+                await self._stores.origin.mend_claim(claim, self._catalog.cluster, bool(state.sites))
             except WeightlineError as error:
                 if error.reason.code is not Code.VERSION_CONFLICT:
                     raise
                 log.error("%s", error)
 
-        await leave_witness(self._stores.bucket)
+        await leave_witness(self._stores.origin.bucket)
         if self._catalog.has_lost_writes:
             # It may have been restored from the old origin, which knows of nothing since.
             await core.names.hear_surely()

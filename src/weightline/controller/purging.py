@@ -139,7 +139,7 @@ async def _clear(core: Purger, purged: Sequence[Version], force: bool, consentin
         files = tuple(file for manifest in manifests for file in manifest.files)
         uses = await core.shared_files.uses_of(frozenset(file.sha256 for file in files), files)
         others += [replace(first, version="", files=each.needed) for each in uses]
-    await core.origin.find_promotion(core.mirrors.in_use)
+    await core.stores.find_promotion(core.mirrors.in_use)
     with core.promotion.one_origin(deleting=True):
         deleted = await delete_files(core, first, others, force, consenting, *more)
     uncleared = await core.upkeep.after_purge([each.name for each in purged])

@@ -80,15 +80,15 @@ class Recovery:
     """
 
     def __init__(
-        self, config: ControllerConfig, catalog: Catalog, origin: Stores, submitter: Submitter, sites: Sites
+        self, config: ControllerConfig, catalog: Catalog, stores: Stores, submitter: Submitter, sites: Sites
     ) -> None:
         self._config = config
         self._catalog = catalog
-        self._origin = origin
+        self._stores = stores
         self._submitter = submitter
         self._sites = sites
-        self._lists = LastingLists(origin.bucket, sites)
-        self._reminders = Reminders(sites, origin.bucket)
+        self._lists = LastingLists(stores, sites)
+        self._reminders = Reminders(sites, stores)
         self._lasting = Lasting()
         self._on_disk: Written | None = None
         self._unsaved: list[Lasting] = []
@@ -104,14 +104,14 @@ class Recovery:
         self._only_listed: dict[int, list[Ruling]] = {}
         """By the present generation, once its lists at the origin are read: what the catalog then lacked."""
         self.hear_missed_rulings: Callable[[], Awaitable[None]]
-        self.beacon = Beacon(catalog, origin.bucket, self._id_at_origin)
+        self.beacon = Beacon(catalog, stores, self._id_at_origin)
         catalog.replica.before_opening_alone = self._look_for_other_controllers
         catalog.replica.before_growing = self._foretell_growth
-        origin.bucket.check_writable = lambda: self.refuse_in_drill("write to the origin")
+        stores.check_writable = lambda: self.refuse_in_drill("write to the origin")
 
     async def run(self) -> None:
         self._lasting = await asyncio.to_thread(lasting.recall, self._config)
-        self._origin.follow_promotion(self._lasting.mirrors.values())
+        self._stores.follow_promotion(self._lasting.mirrors.values())
         self._recalled.set()
         self._tell_others()
         # The origin may have missed the last change before a restart.
@@ -195,7 +195,7 @@ class Recovery:
 
     def _progress(self) -> list[str]:
         if not self._catalog.recovering:
-            damaged = sorted(self._origin.damaged_claims)
+            damaged = sorted(self._stores.origin.damaged_claims)
             notice = (
                 f"{len(damaged)} versions could not be saved again, because their records at the origin are "
                 f"damaged ({', '.join(damaged[:3])}); put those objects back and run "
@@ -257,12 +257,12 @@ class Recovery:
 
     async def _await_mirrors(self) -> None:
         """Only briefly, or a mirror that is away or full would stop every revocation and purge."""
-        if self._origin.mirrors:
+        if self._stores.mirrors:
             with suppress(TimeoutError):
                 await within(self._mirroring.turn(), _MIRRORS_S)
 
     async def _write_to_mirrors(self) -> bool:
-        present = (each.bucket for each in self._origin.mirrors if not each.is_away)
+        present = (each.bucket for each in self._stores.mirrors if not each.is_away)
         copies = (within(self.copy_facts_to(each), _SECURE_S) for each in present)
         await asyncio.gather(*copies, return_exceptions=True)  # The leader tries again by itself.
         return True
@@ -329,15 +329,15 @@ class Recovery:
         try:
             await catalog.barrier()
             generation, mirrors = catalog.generation, self._mirrors_to_ask()
-            silent = await self._origin.look_for_marks(mirrors)
-            promoted, stores = self._origin.promoted, self._origin.with_those_of(mirrors, but=silent)
-            self._origin.damaged_claims.clear()
+            silent = await self._stores.look_for_marks(mirrors)
+            promoted, stores = self._stores.promoted, self._stores.with_those_of(mirrors, but=silent)
+            self._stores.origin.damaged_claims.clear()
             facts, beyond, inherited = self.facts, list[Saved](), set[str]()
             if self._is_guest:
                 with suppress(WeightlineError):
                     facts = await self._take_guests_facts()
             else:
-                await leave_witness(self._origin.bucket)
+                await leave_witness(self._stores.origin.bucket)
                 inherited, facts = await self._inherited(), await self._whole_facts(stores)
                 await self._repeat(self._lost(Lasting(sites=facts.sites)))
                 seal = self.seal(facts) if catalog.recovering and not of_all else None
@@ -355,7 +355,7 @@ class Recovery:
                 await self._adopt(foreign)
             await self._repeat(self._lost(facts))
             self.remember(facts)
-            if self._origin.promoted is not promoted or _ids(self._mirrors_to_ask()) - _ids(mirrors):
+            if self._stores.promoted is not promoted or _ids(self._mirrors_to_ask()) - _ids(mirrors):
                 return await self.recover(of_all)
             awaited = [] if self.is_drill else silent
             doubt = await self._doubt_of_facts(stores) if mirrors and not (awaited or self.is_drill) else ""
@@ -383,7 +383,7 @@ class Recovery:
 
     @property
     def epoch(self) -> str:
-        return str(self._origin.promoted.epoch if self._origin.promoted else 0)
+        return str(self._stores.epoch)
 
     async def _awaited_clusters(self) -> set[str]:
         """Those whose lists a restored catalog must read."""
@@ -392,7 +392,7 @@ class Recovery:
     async def _doubt_of_facts(self, stores: list[Origin]) -> str:
         """An emptied or promoted origin has only what a mirror had, until an open catalog has told it all."""
         if self._catalog.state.deleted_deployments.awaits_facts:
-            listed = (await neighbours.read(self._origin.bucket))[neighbours.LISTED]
+            listed = (await neighbours.read(self._stores.origin.bucket))[neighbours.LISTED]
             unlisted = {
                 each for each in await self._awaited_clusters() if self.epoch not in listed.get(each, ())
             }
@@ -418,13 +418,15 @@ class Recovery:
         if not self._catalog.recovering:
             key = neighbours.key_of(self._catalog.cluster, neighbours.LISTED, self.epoch)
             await self.secure()
-            await self._origin.bucket.put(key, b"")
+            await self._stores.origin.bucket.put(key, b"")
 
     async def accept_lost_facts(self) -> None:
         """Records the operator's word that the lists which are left are all that there will be."""
         if self._catalog.state.deleted_deployments.awaits_facts and not self._is_guest:
             for each in await self._awaited_clusters():
-                await self._origin.bucket.put(neighbours.key_of(each, neighbours.LISTED, self.epoch), b"")
+                await self._stores.origin.bucket.put(
+                    neighbours.key_of(each, neighbours.LISTED, self.epoch), b""
+                )
 
     def _mirrors_to_ask(self) -> list[Mirror]:
         """Any may have become the origin since the backup, or have what the origin has lost."""
@@ -475,7 +477,7 @@ class Recovery:
     async def _inherited(self) -> set[str]:
         lost = self._catalog.predecessors | self.facts.predecessors
         return (
-            await neighbours.inherited_by(self._origin.bucket, {self._catalog.cluster, *lost})
+            await neighbours.inherited_by(self._stores.origin.bucket, {self._catalog.cluster, *lost})
             if lost
             else set()
         )
@@ -489,7 +491,7 @@ class Recovery:
         cluster = self._catalog.cluster
         facts = self.facts.merged(Lasting(cluster, predecessors=self._catalog.predecessors))
         facts = reduce(Lasting.merged, await in_parallel(self.facts_in, stores), facts)
-        was_misled = self._origin.promoted and self._catalog.state.deleted_deployments.awaits_facts
+        was_misled = self._stores.promoted and self._catalog.state.deleted_deployments.awaits_facts
         if unread := facts.predecessors - await self._inherited():
             for each in (await self.lists_at_origin(unread)).values():
                 saved = self._catalog.state.versions
@@ -525,7 +527,9 @@ class Recovery:
         """Saves other clusters' versions, as retired if any cluster has retired them."""
         retired = frozenset[str]().union(*(each.retired for each in (await self.lists_at_origin()).values()))
         names = [each.claim.manifest.version for each in foreign]
-        whole = await in_parallel(lambda name: self._origin.note_saved(name, self._catalog.cluster), names)
+        whole = await in_parallel(
+            lambda name: self._stores.origin.note_saved(name, self._catalog.cluster), names
+        )
         purged = frozenset(name for name, is_whole in zip(names, whole, strict=True) if not is_whole)
         await self._save(foreign, Lasting(retired=retired, purged=purged))
 
@@ -568,7 +572,7 @@ class Recovery:
 
     async def _take_removals(self) -> None:
         """Only these, so that nobody who can write to the origin gains anything at a mere restart."""
-        generation, it = self._catalog.generation, await self.facts_in(self._origin)
+        generation, it = self._catalog.generation, await self.facts_in(self._stores.origin)
         self._only_listed = {generation: _new_rulings(it.rulings.values(), self._catalog.state)}
         self.remember(
             Lasting(

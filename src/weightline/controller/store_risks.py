@@ -42,13 +42,13 @@ class StoreRisks:
             (self._alone.add if is_alone else self._alone.discard)(name)
 
     def found(self) -> list[str]:
-        core, stores = self._core, self._core.origin
+        core, stores = self._core, self._core.stores
         if core.names.is_guest:
             return []
         risks = [
             f"{url} has no versioning, so whatever is deleted there is gone" for url in self._unversioned
         ]
-        if stores.bucket.checks_itself:
+        if stores.origin.bucket.checks_itself:
             return risks
         if (ids := [each.id for each in stores.every]) != self._judged_by:
             self._judged_by = ids
@@ -64,7 +64,7 @@ class StoreRisks:
         core, looked = self._core, None
         while True:
             await asyncio.sleep(POLL_S)
-            stores = core.origin.every
+            stores = core.stores.every
             occasion = [each.bucket.access.url for each in stores], core.monotonic() // LOOK_EVERY_S
             if occasion != looked and core.catalog.state.versions and not core.names.is_guest:
                 looked = occasion

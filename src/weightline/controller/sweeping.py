@@ -27,7 +27,7 @@ async def keep_sweeping(core: Purger) -> None:
     while True:
         await asyncio.sleep(TICK_S)
         is_barred = catalog.recovering or core.recovery.is_drill or core.names.is_guest
-        stores = [each for each in core.origin.every if not core.upkeep.is_away(each)]
+        stores = [each for each in core.stores.every if not core.upkeep.is_away(each)]
         occasion = (
             catalog.generation,
             core.names.are_shared,
@@ -82,12 +82,12 @@ async def sweep(core: Purger) -> None:
     await core.barrier()
     if core.mirrors.site_in_charge(()) or core.audit.broken() or core.audit.found_elsewhere():
         return
-    await core.origin.find_promotion(core.mirrors.in_use)
+    await core.stores.find_promotion(core.mirrors.in_use)
     versions = [each for each in core.catalog.state.versions.values() if not each.purged]
     saved = (all_stored(each.manifest, each.delta) for each in versions)
     with core.promotion.one_origin(deleting=True):
         freed = await core.origin.sweep(saved, core.now(), needed_among)
     log.info("swept the origin", extra={"freed_bytes": freed})
     await abort_old_uploads(core.origin.bucket.access, core.now())
-    for mirror in core.origin.mirrors:
+    for mirror in core.stores.mirrors:
         await mirror.complete_index()

@@ -6,7 +6,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from weightline.origin.errors import is_panic
-from weightline.origin.providers import CHECKS_ITSELF
+from weightline.origin.providers import CHECKS_ITSELF, PROMOTED_FROM
 from weightline.records.reasons import Code, WeightlineError
 
 _BUCKET_SCHEMES = ("s3", "gs", "az")
@@ -40,6 +40,8 @@ def check_options(role: str, url: str, options: dict[str, str]) -> None:
     from obstore.store import from_url
 
     for option, value in options.items():
+        if (role, option) == ("origin", PROMOTED_FROM):
+            continue
         if option == CHECKS_ITSELF:
             if value not in ("true", "false"):
                 raise WeightlineError(Code.BAD_CONFIG, f"--{role}-option {option} is either true or false")

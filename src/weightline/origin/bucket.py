@@ -101,7 +101,7 @@ class Bucket:
                 Code.BAD_CONFIG, f"the origin {access.url!r} is not an s3://, gs://, az:// or https:// URL"
             )
         self._is_object_storage = self._scheme in BUCKET_SCHEMES
-        self._network = network
+        self.network = network
         self.given_token = token
         """Any thread may replace it, for the requests that begin later."""
         self._trouble = trouble
@@ -115,12 +115,6 @@ class Bucket:
         self._token: str | None = None
         self._authorities: bytes | None = None
 
-    def move_to(self, access: OriginAccess) -> None:
-        """For the requests that begin later. Call it on the thread that makes them."""
-        check_writable = self.check_writable
-        Bucket.__init__(self, access, self._network, self.given_token, self._trouble)
-        self.check_writable = check_writable
-
     def elsewhere(self, url: str, settings: dict[str, str]) -> "Bucket":
         """Another bucket, with this one's other settings if it is of the same provider."""
         scheme = urlsplit(url).scheme
@@ -130,7 +124,7 @@ class Bucket:
         endpoint, own = Provider(scheme, options).endpoint, self.access.options
         if CHECKS_ITSELF in own and not self.is_own and endpoint == Provider(self._scheme, own).endpoint:
             options[CHECKS_ITSELF] = own[CHECKS_ITSELF]
-        linked = Bucket(OriginAccess(url=url, options=options, ca_file=self.access.ca_file), self._network)
+        linked = Bucket(OriginAccess(url=url, options=options, ca_file=self.access.ca_file), self.network)
         linked._is_linked = True
         return linked
 
@@ -164,7 +158,7 @@ class Bucket:
         self, request: Callable[[], Awaitable[T]], reply_bytes: int = 0, object_bytes: int = 0
     ) -> T:
         """For a request that changes nothing. A node repeats it if it is late."""
-        if self._network is None or self.limit.is_scarce:
+        if self.network is None or self.limit.is_scarce:
             return await request()
         return await self._hedger.first(request, reply_bytes, object_bytes)
 
@@ -414,7 +408,7 @@ class Bucket:
             await asyncio.sleep(min(0.05 * 2**attempt, _LONGEST_PAUSE_S) * random.uniform(0.5, 1.5))
 
     def _may_repeat(self, error: Passing | Away, attempt: int, began_at: float) -> bool:
-        is_busy, is_node = isinstance(error, Busy), self._network is not None
+        is_busy, is_node = isinstance(error, Busy), self.network is not None
         most = (_BUSY_ATTEMPTS if is_busy else _ATTEMPTS) if is_node else _CLIENT_ATTEMPTS
         most = _ATTEMPTS if isinstance(error, Passing) else most
         since = max(began_at, self.limit.served_at) if is_busy else began_at
@@ -446,7 +440,7 @@ class Bucket:
 
     async def _route(self) -> None:
         try:
-            await (self._network or HOST_NETWORK).route(_NODE_SILENCE_S)
+            await (self.network or HOST_NETWORK).route(_NODE_SILENCE_S)
         except TimeoutError:
             raise WeightlineError(self._trouble, f"{self.access.url} does not answer") from None
 
@@ -488,7 +482,7 @@ class Bucket:
         _load_library()
         from obstore.store import S3Store, from_url
 
-        node = self._network is not None
+        node = self.network is not None
         retries: Any = {
             "max_retries": _CLIENT_ATTEMPTS if part_scale else 0,
             "retry_timeout": timedelta(
@@ -532,7 +526,7 @@ class Bucket:
         client |= DIRECT | {"allow_http": self._scheme == "http"}
         client["default_headers"] = {"authorization": f"Bearer {self._token}", NODE_HEADER: str(int(node))}
         url = urlsplit(self.access.url.rstrip("/"))
-        endpoint = url._replace(netloc=(self._network or HOST_NETWORK).via(url.netloc)).geturl()
+        endpoint = url._replace(netloc=(self.network or HOST_NETWORK).via(url.netloc)).geturl()
         # Each of these is spelt out because AWS_* variables, set for some other bucket, would apply.
         stand_in: Any = {
             "endpoint": endpoint,
@@ -582,7 +576,7 @@ class Bucket:
         except (BaseError, OSError, ValueError) as error:
             if is_archived(error):
                 raise InArchive("is in an archive tier") from None
-            if self._network is not None and timed_out(error) and self._is_named():
+            if self.network is not None and timed_out(error) and self._is_named():
                 self._patient_until = time.monotonic() + _PATIENT_S
             with suppress(OSError):
                 if (self._read_token(), self._read_authorities()) != (self._token, self._authorities):

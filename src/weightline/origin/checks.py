@@ -78,7 +78,6 @@ class Checks:
 
     @property
     def _may_answer(self) -> bool:
-        """A promotion may put another kind of store behind the bucket."""
         return self._bucket.is_own and time.monotonic() >= self._lacked_until
 
     async def look(self, hashes: set[str]) -> Sighting | None:

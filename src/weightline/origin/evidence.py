@@ -115,7 +115,7 @@ class Evidence:
             self._late_at[store] = time.monotonic()
             return error
         # What a look misses in a mirror may merely not have been copied yet.
-        for each in damage if self._stores.mirrors and (haste or store is self._stores) else ():
+        for each in damage if self._stores.mirrors and (haste or store is self._stores.origin) else ():
             self._stores.on_lost(each.sha256)
         return damage
 

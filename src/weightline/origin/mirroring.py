@@ -118,7 +118,7 @@ async def _copy_file(
     chunk_list, is_copied = None, False
     for each in stores:
         with suppress(WeightlineError):
-            chunk_list = chunk_list or await Origin.chunk_list(each, file)
+            chunk_list = chunk_list or await each.chunk_list(file)
     # Without a chunk list only a whole file can be checked, so sources cannot make up for each other.
     for some in [sources] if chunk_list is not None else [[each] for each in sources]:
         with suppress(_NoSource):

@@ -9,7 +9,9 @@ from typing import Any
 from urllib.parse import urlsplit
 
 CHECKS_ITSELF = "checks_itself"
-"""The one option that is not obstore's. It says that the store finds and mends rot by itself."""
+"""This option says that the store finds and mends rot by itself."""
+PROMOTED_FROM = "promoted_from"
+"""This one names the promoted mirror that a configured origin is. Neither is obstore's."""
 _PROVIDERS_HOSTS = re.compile(
     r"([\w.-]+\.)?(s3(-fips|-accelerate)?(\.dualstack)?([.-][a-z]{2}(-[a-z]+)+-\d)?(\.vpce)?\.amazonaws\.com"
     r"(\.cn)?|storage\.googleapis\.com|(blob|dfs)\.core\.(windows\.net|usgovcloudapi\.net|chinacloudapi\.cn))"
@@ -39,7 +41,7 @@ class Provider:
 
     def __init__(self, scheme: str, options: Mapping[str, str]) -> None:
         self._prefix = _PREFIXES.get(scheme, "azure_")
-        self._options = {key.lower(): value for key, value in options.items() if key != CHECKS_ITSELF}
+        self._options = {k.lower(): v for k, v in options.items() if k not in (CHECKS_ITSELF, PROMOTED_FROM)}
         given = {key.removeprefix(self._prefix) for key in self._options}
         if not given.isdisjoint(_SECRETS) and "skip_signature" not in given:
             # A variable that is meant for a public bucket must not turn these keys off.

@@ -1,4 +1,8 @@
-"""The origin together with its mirrors. Only reads know of those: every other call is the origin's alone."""
+"""The stores in use: which is the origin, which are its mirrors, and reading from whichever delivers.
+
+A store's object stands for one store in one role, and so does all that it has learnt. A promotion makes a
+new object for the origin, and those that it replaces refuse writes.
+"""
 
 import asyncio
 import json
@@ -9,7 +13,7 @@ import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Container, Iterable
 from contextlib import aclosing, suppress
 from copy import copy as shallow_copy
-from typing import Any, Self
+from typing import Any, NoReturn, Self, TypeVar
 
 from msgspec.structs import replace
 
@@ -19,6 +23,7 @@ from weightline.common.waiting import within
 from weightline.net.network import Network
 from weightline.origin.errors import Gone
 from weightline.origin.layout import PROMOTED, Claim
+from weightline.origin.providers import PROMOTED_FROM, Provider
 from weightline.origin.store import Origin
 from weightline.records.manifests import FileEntry
 from weightline.records.mirrors import Mirror, in_use
@@ -33,47 +38,41 @@ RACE_EVERY_S = 3.0
 SHUN_S = 60.0
 ANSWER_S = 2.0
 
+Store = TypeVar("Store", bound=Origin)
+
 log = logging.getLogger(__name__)
 
 
 class MirrorStore(Origin):
     def __init__(
-        self, record: Mirror, origin: OriginAccess, network: Network | None, token: str | None
+        self, record: Mirror, access: OriginAccess, network: Network | None, token: str | None
     ) -> None:
-        """Weightline's own stores all take the origin's tokens and authority."""
-        is_own = record.url.startswith(("http:", "https:"))
-        access = OriginAccess(
-            url=record.url,
-            options=record.options | _keys_for(record.name),
-            token_file=origin.token_file if is_own else None,
-            ca_file=origin.ca_file,
-        )
         super().__init__(access, network, token=token)
         self.record, self.id, self.hashed_as = record, record.id, record.id
         self.is_away = False
         """As its user last saw it, who then does not wait for it."""
 
 
-class Stores(Origin):
-    """Reads from whichever store delivers. All that it gives is checked by the caller, as the origin's is."""
+class Stores:
+    """All that a read gives is checked by the caller, as the origin's bytes are."""
 
-    def __init__(
-        self, access: OriginAccess, network: Network | None = None, *, token: str | None = None
-    ) -> None:
-        super().__init__(access, network, token=token)
-        self.on_lost: Callable[[str], object] = lambda _: None
-        """Hears the SHA-256 of a file that the origin lacks, or that any store has wrong."""
-        self._network = network
+    def __init__(self, configured: Origin) -> None:
+        self.origin = configured
+        """Take it anew for each piece of work, and keep to it within one."""
         self.promoted: Mirror | None = None
         """The mirror that has taken the place of the origin of the configuration."""
+        self.on_lost: Callable[[str], object] = lambda _: None
+        """Hears the SHA-256 of a file that the origin lacks, or that any store has wrong."""
+        self.check_writable: Callable[[], None] = lambda: None
+        """Raises to forbid a write to any store."""
+        self._configured = self._guarded(configured).bucket.access
         self._mirrors: list[MirrorStore] = []
-        self._preferred: list[Origin] = [self]
-        self._leading: Origin = self
+        self._preferred, self._leading = [configured], configured
         self._first = ""
         self._race_at = self._trial_at = self._took_s = 0.0
         self._trial: asyncio.Task[None] | None = None
         self._shunned: dict[tuple[str, str], float] = {}
-        """By a store's id and a file's digest: when it lacked that, or had it wrong."""
+        """By a store's `hashed_as` and a file's digest: when it lacked that, or had it wrong."""
 
     @property
     def mirrors(self) -> list[MirrorStore]:
@@ -81,7 +80,11 @@ class Stores(Origin):
 
     @property
     def every(self) -> list[Origin]:
-        return [self, *self._mirrors]
+        return [self.origin, *self._mirrors]
+
+    @property
+    def epoch(self) -> int:
+        return self.promoted.epoch if self.promoted else 0
 
     def follow(self, records: Iterable[Mirror], first: str = "") -> None:
         """`first` names the mirror to try before the origin."""
@@ -92,7 +95,7 @@ class Stores(Origin):
             mirrors.append(mirror := known.get(record.id) or self.open(record))
             mirror.record = record
         self._mirrors, self._first = mirrors, first
-        preferred = [*(each for each in mirrors if each.record.name == first), self, *mirrors]
+        preferred = [*(each for each in mirrors if each.record.name == first), self.origin, *mirrors]
         if (preferred := list(dict.fromkeys(preferred))) != self._preferred:
             self._preferred, self._leading = preferred, preferred[0]
 
@@ -100,11 +103,38 @@ class Stores(Origin):
         """It never goes back, since a catalog may be restored from before one."""
         known = (each for each in (self.promoted, *records) if each and each.epoch)
         latest = max(known, key=lambda each: (each.epoch, each.id), default=None)
-        if latest and latest is not self.promoted:
-            self.promoted, self.hashed_as, store = latest, latest.id, self.open(latest)
-            self.bucket.move_to(replace(store.bucket.access, token_file=self.bucket.access.token_file))
-            self.hint_secret, self._known_until, self._holds = store.hint_secret, 0.0, {}
-            self.follow([each.record for each in self._mirrors], self._first)
+        if latest is None or latest is self.promoted:
+            return
+        for replaced in (self.origin, *(each for each in self._mirrors if each.id == latest.id)):
+            replaced.bucket.check_writable = refuse_after_promotion
+        old = self.origin.bucket
+        self.promoted = latest
+        self.origin = self._guarded(
+            Origin(self._access_as_origin(latest), old.network, token=old.given_token)
+        )
+        self.origin.hashed_as = latest.id
+        self.follow([each.record for each in self._mirrors], self._first)
+
+    def _access_as_origin(self, record: Mirror) -> OriginAccess:
+        """The configuration counts once it names that store. Before, it would lead back to the old origin."""
+        configured, recorded = self._configured, self._access_to(record)
+        if configured.options.get(PROMOTED_FROM) == record.name or _address(configured) == _address(recorded):
+            return replace(configured, options=_keys_for(record.name) | configured.options)
+        return replace(recorded, token_file=configured.token_file)
+
+    def _access_to(self, record: Mirror) -> OriginAccess:
+        """Weightline's own stores all take the origin's tokens and authority."""
+        is_own = record.url.startswith(("http:", "https:"))
+        return OriginAccess(
+            url=record.url,
+            options=record.options | _keys_for(record.name),
+            token_file=self._configured.token_file if is_own else None,
+            ca_file=self._configured.ca_file,
+        )
+
+    def _guarded(self, store: Store) -> Store:
+        store.bucket.check_writable = lambda: self.check_writable()
+        return store
 
     async def find_promotion(self, records: Iterable[Mirror]) -> bool:
         """Follows the mark in any of these mirrors that answers soon, and says whether there was one."""
@@ -132,7 +162,7 @@ class Stores(Origin):
         """The origin, and then the mirrors of these records, which it may not follow yet."""
         others = (each for each in in_use(records) if each.name not in but)
         return [
-            self,
+            self.origin,
             *(self._store_of(e) for e in others if not (self.promoted and e.id == self.promoted.id)),
         ]
 
@@ -140,9 +170,8 @@ class Stores(Origin):
         return next((each for each in self._mirrors if each.id == record.id), None) or self.open(record)
 
     def open(self, record: Mirror) -> MirrorStore:
-        mirror = MirrorStore(record, self.bucket.access, self._network, self.bucket.given_token)
-        mirror.bucket.check_writable = lambda: self.bucket.check_writable()
-        return mirror
+        own = self.origin.bucket
+        return self._guarded(MirrorStore(record, self._access_to(record), own.network, own.given_token))
 
     def with_mirrors(self, records: Iterable[Mirror]) -> Self:
         """The same origin and connections, for one of several callers that have mirrors of their own."""
@@ -178,19 +207,19 @@ class Stores(Origin):
         at_once: bool = False,
         on_head: Callable[[], object] = lambda: None,
     ) -> AsyncGenerator[Buffer]:
-        read = self._read_from_any if self._mirrors and length else super().read
+        read = self._read_from_any if self._mirrors and length else self.origin.read
         return read(file, offset, length, at_once, on_head)
 
     async def chunk_list(self, file: FileEntry) -> bytes:
         if not self._mirrors:
-            return await super().chunk_list(file)
+            return await self.origin.chunk_list(file)
         waiting, errors = self._order(file), dict[Origin, WeightlineError]()
         asking: dict[asyncio.Task[bytes], Origin] = {}
         try:
             while waiting or asking:
                 if waiting:
                     store = waiting.pop(0)
-                    asking[asyncio.create_task(Origin.chunk_list(store, file))] = store
+                    asking[asyncio.create_task(store.chunk_list(file))] = store
                 patience_s = LATE_S if waiting else None
                 done, _ = await asyncio.wait(asking, timeout=patience_s, return_when="FIRST_COMPLETED")
                 for task in done:
@@ -206,7 +235,7 @@ class Stores(Origin):
     async def prefer_right_copy(self, file: FileEntry, chunk: int) -> None:
         async def check(store: Origin) -> None:
             with suppress(Gone, WeightlineError):
-                await Origin.prefer_right_copy(store, file, chunk)
+                await store.prefer_right_copy(file, chunk)
                 offset = chunk * file.chunk_bytes
                 data = await read_range(store, file, offset, min(file.chunk_bytes, file.bytes - offset))
                 found = hash_chunks(data, file.chunk_bytes)
@@ -217,12 +246,12 @@ class Stores(Origin):
         await (
             asyncio.gather(*map(check, self.every))
             if self._mirrors
-            else super().prefer_right_copy(file, chunk)
+            else self.origin.prefer_right_copy(file, chunk)
         )
 
     def forget_copies(self) -> None:
         for store in self.every:
-            Origin.forget_copies(store)
+            store.forget_copies()
 
     async def _read_from_any(
         self, file: FileEntry, offset: int, length: int, at_once: bool, on_head: Callable[[], object]
@@ -231,7 +260,7 @@ class Stores(Origin):
         untried, errors = self._order(file), dict[Origin, WeightlineError]()
         while untried:
             store, began_at = untried.pop(0), time.monotonic()
-            pieces = Origin.read(store, file, offset, length, at_once, on_head)
+            pieces = store.read(file, offset, length, at_once, on_head)
             if untried:
                 pieces = self._race(pieces, store, untried[0], file, offset, length, on_head)
             try:
@@ -300,7 +329,7 @@ class Stores(Origin):
 
     def _order(self, file: FileEntry) -> list[Origin]:
         def rank(store: Origin) -> tuple[float, bool]:
-            shunned_at = self._shunned.get((store.id, file.digest), -math.inf)
+            shunned_at = self._shunned.get((store.hashed_as, file.digest), -math.inf)
             return max(shunned_at, since), store is not self._leading
 
         since = time.monotonic() - SHUN_S
@@ -309,7 +338,7 @@ class Stores(Origin):
     def _failed(self, store: Origin, file: FileEntry, error: WeightlineError) -> WeightlineError:
         if error.reason.code is Code.ORIGIN_CHANGED:
             self._shun(store, file)
-            if store is self:
+            if store is self.origin:
                 self.on_lost(file.sha256)
         elif store is self._leading:
             preferred = self._preferred
@@ -320,18 +349,16 @@ class Stores(Origin):
         now = time.monotonic()
         if len(self._shunned) % 4096 == 4095:
             self._shunned = {key: at for key, at in self._shunned.items() if at > now - SHUN_S}
-        self._shunned[store.id, file.digest] = now
+        self._shunned[store.hashed_as, file.digest] = now
 
     def _cause(self, errors: dict[Origin, WeightlineError]) -> WeightlineError:
         """A file is lost only if every store says so."""
-        return min(errors.items(), key=lambda e: (e[1].reason.code is Code.ORIGIN_CHANGED, e[0] is not self))[
-            1
-        ]
+        lost, origin = Code.ORIGIN_CHANGED, self.origin
+        return errors[min(errors, key=lambda store: (errors[store].reason.code is lost, store is not origin))]
 
 
 async def read_range(store: Origin, file: FileEntry, offset: int, length: int) -> Buffer:
-    """From that one store, even if it has mirrors."""
-    pieces: AsyncIterator[Buffer] = Origin.read(store, file, offset, length, at_once=True)
+    pieces: AsyncIterator[Buffer] = store.read(file, offset, length, at_once=True)
     whole = [piece async for piece in pieces]
     return whole[0] if len(whole) == 1 else b"".join(whole)
 
@@ -340,6 +367,16 @@ def drop(*tasks: "asyncio.Future[Any]") -> None:
     for task in tasks:
         task.cancel()
         task.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
+
+
+def refuse_after_promotion() -> NoReturn:
+    message = "a mirror has just been made the origin; try again"
+    raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message, "promotion_unfinished")
+
+
+def _address(access: OriginAccess) -> tuple[str, dict[str, str]]:
+    """Two providers, or two accounts, may each have a bucket of one name."""
+    return access.url.rstrip("/"), Provider(access.url.partition(":")[0], access.options).whereabouts
 
 
 def _keys_for(name: str) -> dict[str, str]:

@@ -21,7 +21,7 @@ from weightline.origin.download import manifest_of
 from weightline.origin.layout import WITNESS
 from weightline.origin.listing import exists
 from weightline.origin.passes import is_pass
-from weightline.origin.store import require_same_terms
+from weightline.origin.store import Origin, require_same_terms
 from weightline.origin.stores import MirrorStore, Stores
 from weightline.publish.checking import Check
 from weightline.publish.deltas.options import choose_base
@@ -65,16 +65,16 @@ class Publisher:
             access = OriginAccess(url=origin_url, ca_file=ca_file, options=dict(options or {}))
         except ValueError as error:
             raise WeightlineError(Code.BAD_CONFIG, str(error)) from None
-        self._origin = Stores(access, token=token)
+        self._stores = Stores(Origin(access, token=token))
         self._mirrors = WeakSet[MirrorStore]()
         """Those of the publishes that are under way."""
 
     @property
     def token(self) -> str:
-        return self._origin.bucket.given_token or ""
+        return self._stores.origin.bucket.given_token or ""
 
     def use(self, token: str) -> None:
-        for store in (self._origin, *self._mirrors.copy()):
+        for store in (self._stores.origin, *self._mirrors.copy()):
             store.bucket.given_token = token
 
     @contextmanager
@@ -82,7 +82,7 @@ class Publisher:
         """A pass lasts minutes. Each store is shown each new one, for the uploads that keep an old one."""
 
         async def show() -> None:
-            stores = self._origin, *(each for each in self._mirrors.copy() if not each.is_away)
+            stores = self._stores.origin, *(each for each in self._mirrors.copy() if not each.is_away)
             await asyncio.gather(*(exists(each.bucket, WITNESS) for each in stores), return_exceptions=True)
 
         def renew() -> None:
@@ -228,7 +228,7 @@ class Publisher:
         records = (
             Mirror(m.name, m.url, m.options, m.places, (), m.replicated, epoch=m.epoch) for m in mirrors
         )
-        stores = self._origin.with_mirrors(each for each in records if each.epoch or each.admits(only_in))
+        stores = self._stores.with_mirrors(each for each in records if each.epoch or each.admits(only_in))
         self._mirrors.update(stores.mirrors)
         return stores
 

@@ -16,7 +16,7 @@ from weightline.origin.errors import Denied, Gone, Passing, TooSlow
 from weightline.origin.examiner import Examiner
 from weightline.origin.layout import Kind, ObjectLink, Record, StoredCopy
 from weightline.origin.listing import exists
-from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel, together
 from weightline.publish.hashing import Hasher, Hashes, hash_whole
 from weightline.publish.hints import Hints
@@ -58,16 +58,16 @@ class Storing:
     def __init__(
         self,
         source: Source,
-        origin: Origin,
+        stores: Stores,
         on_bytes: Callable[[str, int], None],
         *,
         in_place: bool,
         repair: bool,
         companion: Companion | None = None,
     ) -> None:
-        self._source = source
+        self._source, origin = source, stores.origin
         self._bucket = origin.bucket
-        self._uploads = Tee(origin)
+        self._uploads = Tee(stores)
         self._copies = origin.copies
         self._hints = Hints(origin)
         self._examiner = Examiner(origin.bucket, origin.copies, ranges_at_once=_PARTS_AT_ONCE)

@@ -13,7 +13,6 @@ from contextlib import suppress
 from weightline.common.chunks import Buffer
 from weightline.common.waiting import within
 from weightline.origin.bucket import Bucket, Gone
-from weightline.origin.store import Origin
 from weightline.origin.stores import MirrorStore, Stores
 from weightline.records.reasons import WeightlineError
 
@@ -25,9 +24,8 @@ log = logging.getLogger(__name__)
 
 
 class Tee:
-    def __init__(self, origin: Origin) -> None:
-        self._bucket = origin.bucket
-        self._mirrors = origin.mirrors if isinstance(origin, Stores) else []
+    def __init__(self, stores: Stores) -> None:
+        self._bucket, self._mirrors = stores.origin.bucket, stores.mirrors
 
     async def put(self, key: str, data: Buffer) -> None:
         await self._at_each(lambda bucket: bucket.put(key, data))

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from weightline.common.chunks import digest_of, hash_chunks
 from weightline.origin.store import Origin, name_taken
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.publish.checking import Check, run_check
 from weightline.publish.deltas.making import open_deltas
@@ -53,7 +54,7 @@ class PublishProgress(Data):
 
 async def upload(
     source: str,
-    origin: Origin,
+    into: Origin | Stores,
     include: Iterable[str] = (),
     exclude: Iterable[str] = (),
     on_progress: Callable[[PublishProgress], None] | None = None,
@@ -77,9 +78,10 @@ async def upload(
     stored or returned. `on_plan` is told what will be saved, once every check has passed, and `on_patches`
     which delta files the origin has for `base`.
     """
+    stores = into if isinstance(into, Stores) else Stores(into)
     saved_paths = [file.path for file in saved.files] if saved else []
     selection = Selection(source, include, exclude, saved_paths)
-    opened = open_source(source, selection, origin.bucket.access, saved_paths)
+    opened = open_source(source, selection, stores.origin.bucket.access, saved_paths)
     deltas = None
     try:
         listed = await opened.files()
@@ -112,9 +114,9 @@ async def upload(
             # Fails early on a source that has no links.
             await opened.link(max(files, key=lambda file: file.bytes))
         if base and not dry_run:
-            deltas = await open_deltas(opened, origin, base, division.parts)
+            deltas = await open_deltas(opened, stores, base, division.parts)
         count = _counter(files, on_progress)
-        storing = Storing(opened, origin, count, in_place=in_place, repair=repair, companion=deltas)
+        storing = Storing(opened, stores, count, in_place=in_place, repair=repair, companion=deltas)
         matched = await _match(files, saved, storing) if saved else files
         plan = _borne_out(plan, await signature.before_upload(matched, dry_run), NAME)
         if check is not None:

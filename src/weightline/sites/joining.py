@@ -18,7 +18,8 @@ from weightline.net.channel import Channel
 from weightline.net.pki.identity import Role
 from weightline.net.pki.site_trust import visitor
 from weightline.origin import layout
-from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.bucket import Gone
+from weightline.origin.stores import Stores
 from weightline.policy.scheduler.membership import check_trusted
 from weightline.policy.sites import membership
 from weightline.records.commands import AdmitSite, Invite, MergeSites
@@ -44,9 +45,9 @@ log = logging.getLogger(__name__)
 
 
 class Joining:
-    def __init__(self, home: Home, bucket: Bucket, secure: Callable[[], Awaitable[None]]) -> None:
+    def __init__(self, home: Home, stores: Stores, secure: Callable[[], Awaitable[None]]) -> None:
         self._home = home
-        self._bucket = bucket
+        self._stores = stores
         self._secure = secure
         self._answering: set[asyncio.Task[None]] = set()
         self._joining = asyncio.Lock()
@@ -71,7 +72,7 @@ class Joining:
                 f"{me.name} only dials out, so nobody could answer its invitation; invite from another site"
             )
             raise WeightlineError(Code.CONFLICT, message)
-        origin = "" if terms.guest else self._bucket.access.url
+        origin = "" if terms.guest else self._stores.origin.bucket.access.url
         secret, expires_at = home.rng.randbytes(32), float(int(now + terms.valid_s))
         token = InvitationToken(
             secret,
@@ -85,7 +86,7 @@ class Joining:
             region,
             terms.guest,
         )
-        await self._at_origin(self._bucket.put(_witness_key(token), b""))
+        await self._at_origin(self._stores.origin.bucket.put(_witness_key(token), b""))
         if len(home.known) == 1:
             await self.begin_register()
         authority = home.trust.authority_of(secret)
@@ -157,14 +158,14 @@ class Joining:
 
     async def _check_origin(self, token: InvitationToken) -> None:
         """One bucket may have several addresses, so this looks for what the inviter has just written."""
-        url = self._bucket.access.url
+        url = self._stores.origin.bucket.access.url
         if url == NO_ORIGIN:
             message = (
                 "this cluster was made with --guest, so it needs an invitation that was made with --guest"
             )
             raise WeightlineError(Code.CONFLICT, message, "different_origin")
         try:
-            await self._at_origin(self._bucket.head(_witness_key(token)))
+            await self._at_origin(self._stores.origin.bucket.head(_witness_key(token)))
         except Gone:
             message = (
                 f"all sites must share one origin, but this cluster's at {url} is not the origin of "
@@ -244,9 +245,9 @@ class Joining:
     async def _claim(self, site: Site) -> None:
         """A rival's claim is completed here. If that site never came, it can then be seen and removed."""
         key = f"{layout.FLEETS}/{site.fleet}/sites/{site.name}.{site.tenure}"
-        if not await self._at_origin(self._bucket.create(key, json.encode(site))):
+        if not await self._at_origin(self._stores.origin.bucket.create(key, json.encode(site))):
             with suppress(DecodeError, Gone):
-                holder = json.decode(await self._at_origin(self._bucket.get(key)), type=Site)
+                holder = json.decode(await self._at_origin(self._stores.origin.bucket.get(key)), type=Site)
                 if (holder.authority, holder.region, holder.guest) == (
                     site.authority,
                     site.region,

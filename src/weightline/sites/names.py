@@ -89,16 +89,16 @@ class SharedNames:
     """Any controller imports. A claim never changes, so it does not matter who supplies it."""
 
     def __init__(
-        self, sites: Sites, origin: Stores, hearsay: Hearsay, secure: Callable[[], Awaitable[None]]
+        self, sites: Sites, stores: Stores, hearsay: Hearsay, secure: Callable[[], Awaitable[None]]
     ) -> None:
         self._secure = secure
         self._sites = sites
         self._catalog = sites.home.catalog
-        self._origin = origin
+        self._stores = stores
         self.hearsay = hearsay
         self.imports: Marks
-        self.registrar = Registrar(sites, origin.bucket)
-        self.quorum = Quorum(sites, hearsay, origin)
+        self.registrar = Registrar(sites, stores)
+        self.quorum = Quorum(sites, hearsay, stores)
         self.hear_all = hearsay.hear_all
         self.hear_surely = hearsay.hear_surely
         self._importing: dict[str, asyncio.Task[WeightlineError | None]] = {}
@@ -172,7 +172,7 @@ class SharedNames:
         """Tells the origin of imports, behind them. Until then, this site's consent protects their files."""
         while claim := await self._unnoted.get():
             try:
-                await self._origin.adopt(claim, self._catalog.cluster)
+                await self._stores.origin.adopt(claim, self._catalog.cluster)
             except Exception:  # Nothing that the origin answers may stop the controller.
                 self._unnoted.put_nowait(claim)
                 await asyncio.sleep(RETRY_S)
@@ -299,7 +299,7 @@ class SharedNames:
         peers, now = nearest_trusted(self._sites), asyncio.get_running_loop().time
         rounds = [each for each in (peers[:ASKED_FIRST], peers[ASKED_FIRST:]) if each]
         asking = [] if self.is_guest else [asyncio.create_task(self._ask_origin(name))]
-        asking += [asyncio.create_task(self._ask_mirrors(name))] if self._origin.mirrors else []
+        asking += [asyncio.create_task(self._ask_mirrors(name))] if self._stores.mirrors else []
         is_free, next_at, end_at = False, now() + ORIGIN_ALONE_S, now() + IMPORT_S
         was_claimed, silent = False, set(peers)
         try:
@@ -354,8 +354,8 @@ class SharedNames:
         try:
             known = self._catalog.state.taken.get(name)
             (claim, was_claimed), purged, was_shown_free = await asyncio.gather(
-                self._origin.sure_claim_of(name),
-                self._origin.is_purged(name),
+                self._stores.origin.sure_claim_of(name),
+                self._stores.origin.is_purged(name),
                 asyncio.sleep(0, False) if known else self.consult_register(name),
             )
             if claim is None or not await self._is_saved(claim):
@@ -365,7 +365,7 @@ class SharedNames:
             # It may have a member's name, but it has told the fleet of no save.
             is_the_fleets = known and not known.tentative and claim.site in self._sites.others()
             if not (purged or is_the_fleets):
-                purged = not await self._origin.note_saved(name, self._catalog.cluster)
+                purged = not await self._stores.origin.note_saved(name, self._catalog.cluster)
         except WeightlineError:
             return Finding()
         return Finding(claim, purged, purged)
@@ -375,7 +375,7 @@ class SharedNames:
         if (taken := self._catalog.state.taken.get(name)) and not taken.tentative:
             await asyncio.sleep(ORIGIN_ALONE_S)
             with suppress(WeightlineError):
-                claim, purged = await self._origin.settled_claim(name, taken)
+                claim, purged = await self._stores.settled_claim(name, taken)
                 if claim and claim.site in self._sites.others() and self.hearsay.is_caught_up:
                     return Finding(claim, purged, purged)
         return Finding()

@@ -5,7 +5,7 @@ from functools import cache, partial
 
 from weightline.origin import layout, neighbours
 from weightline.origin.register import Shelf, shelf_of
-from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.reasons import Code, WeightlineError
@@ -23,11 +23,11 @@ ADMITS = Call("admits_guest", str, bool)
 
 class Newcomers:
     def __init__(
-        self, sites: Sites, origin: Origin, hearsay: Hearsay, cluster_ids: Callable[[], set[str]]
+        self, sites: Sites, stores: Stores, hearsay: Hearsay, cluster_ids: Callable[[], set[str]]
     ) -> None:
         self._sites = sites
         self._catalog = sites.home.catalog
-        self._origin = origin
+        self._stores = stores
         self._hearsay = hearsay
         self._cluster_ids = cluster_ids
         sites.serve(ADMITS, lambda _, guest: self._admits(guest))
@@ -51,12 +51,12 @@ class Newcomers:
 
     async def _claim_admits(self, guest: str) -> bool:
         """A guest can get any version at the origin, also one that no present site has imported."""
-        beyond = await self._origin.saved_beyond(set(self._catalog.state.versions), note_damage=False)
+        beyond = await self._stores.origin.saved_beyond(set(self._catalog.state.versions), note_damage=False)
         return any(guest in each.claim.terms.guests for each in beyond)
 
     async def _registered(self, fleet: str, names: list[str]) -> set[str]:
         """Those that the fleet may have, which include what its sites saved before they had a name."""
-        shelves = cache(partial(Shelf, self._origin.bucket, fleet))
+        shelves = cache(partial(Shelf, self._stores.origin.bucket, fleet))
         found = await in_parallel(lambda name: shelves(shelf_of(name)).contents_of(name), names)
         return {name for name, contents in zip(names, found, strict=True) if contents != ()}
 
@@ -65,11 +65,11 @@ class Newcomers:
 
         This site may be the last to know of a removal, and is about to forget it. So it tells the origin.
         """
-        state, bucket = self._catalog.state, self._origin.bucket
+        state, bucket = self._catalog.state, self._stores.origin.bucket
         removed = (site for site in state.sites.values() if site.removed)
         notes = [neighbours.key_of(s.fleet, neighbours.REMOVED, f"{s.name}.{s.tenure}") for s in removed]
         await in_parallel(lambda key: bucket.put(key, b""), notes)
-        keys = await self._origin.objects_of([*map(layout.hashed, state.rulings)])
+        keys = await self._stores.origin.objects_of([*map(layout.hashed, state.rulings)])
         whole = [name for name in state.rulings if layout.purged_key(name) not in keys]
         return tuple(sorted(await self._registered(fleet, whole)))
 
@@ -87,7 +87,7 @@ class Newcomers:
         ]
         if not retired:
             return
-        keys = await self._origin.objects_of([layout.hashed(version.name) for version in retired])
+        keys = await self._stores.origin.objects_of([layout.hashed(version.name) for version in retired])
         savers, had_others = layout.savers_in(keys), len(state.sites) > 1
         fleet = self._sites.me.fleet if self._sites.me else ""
         fleets = await self._registered(fleet, [version.name for version in retired] if had_others else [])

@@ -2,10 +2,11 @@
 
 import asyncio
 from contextlib import suppress
-from functools import cache, partial
+from functools import cache
 
 from weightline.origin.bucket import Bucket
 from weightline.origin.register import SHELVES, Shelf, shelf_of
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.reasons import WeightlineError
@@ -23,10 +24,10 @@ SHELVED = Call("shelved_names", int, list[Taken])
 
 
 class Registrar:
-    def __init__(self, sites: Sites, bucket: Bucket) -> None:
+    def __init__(self, sites: Sites, stores: Stores) -> None:
         self._sites = sites
         self._home = sites.home
-        self._shelves = cache(partial(Shelf, bucket))
+        self._stores, self._shelves = stores, cache(Shelf)
         self._is_lost = False
         sites.serve(SHELVED, lambda _, number: self._known_on(number))
         sites.joining.begin_register = self.tend
@@ -83,4 +84,6 @@ class Registrar:
         return [taken for taken in known if not taken.tentative]
 
     def _shelf(self, number: int) -> Shelf:
-        return self._shelves(self._sites.me.fleet if self._sites.me else "", number)
+        return self._shelves(
+            self._stores.origin.bucket, self._sites.me.fleet if self._sites.me else "", number
+        )

@@ -14,7 +14,8 @@ from msgspec import msgpack
 from weightline.net.channel import Channel
 from weightline.net.pki.identity import Role
 from weightline.origin import layout
-from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.bucket import Gone
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.records.base import Data
 from weightline.records.commands import MergeSites
@@ -42,9 +43,9 @@ class Receipt(Data, tag="receipt"):
 
 
 class Reminders:
-    def __init__(self, sites: Sites, bucket: Bucket) -> None:
+    def __init__(self, sites: Sites, stores: Stores) -> None:
         self._sites, self._home = sites, sites.home
-        self._bucket = bucket
+        self._stores = stores
         self._signed: tuple[Receipt, bytes] | None = None
         self._brought: Receipt | None = None
         self._contexts: dict[str, ssl.SSLContext] = {}
@@ -90,15 +91,15 @@ class Reminders:
 
     async def _keep(self, guest: Site, receipt: bytes) -> bool:
         if receipt not in (old := await self._receipts_of(guest)).values():
-            await self._bucket.put(f"{_folder_of(guest)}/{layout.new_id()}", receipt)
-            await in_parallel(self._bucket.delete, old)
+            await self._stores.origin.bucket.put(f"{_folder_of(guest)}/{layout.new_id()}", receipt)
+            await in_parallel(self._stores.origin.bucket.delete, old)
         return True
 
     async def _receipts_of(self, guest: Site) -> dict[str, bytes]:
         receipts = {}
-        for key in sorted(await self._bucket.sizes(_folder_of(guest))):
+        for key in sorted(await self._stores.origin.bucket.sizes(_folder_of(guest))):
             with suppress(Gone):
-                receipts[key] = await self._bucket.get(key)
+                receipts[key] = await self._stores.origin.bucket.get(key)
         return receipts
 
     async def _remind_guests(self) -> None:

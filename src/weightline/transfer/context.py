@@ -8,6 +8,7 @@ from weightline.common.config import AgentConfig
 from weightline.common.rate_limiter import RateLimiter
 from weightline.net.network import Network
 from weightline.net.pki.identity import Credentials
+from weightline.origin.store import Origin
 from weightline.origin.stores import Stores
 from weightline.transfer.codec import FloatCodec
 from weightline.transfer.cores import CoreBudget
@@ -37,10 +38,10 @@ class TransferContext:
         self.encodings = (PLAIN, codec.name) if codec else (PLAIN,)
         self.streams = Streams(Credentials(config.credentials), network, config.encrypt_transfers)
         self.prober = Prober(self.streams)
-        self.origin = Stores(config.origin, network)
+        self.stores = Stores(Origin(config.origin, network))
         self.cores = CoreBudget(config.transfer_cores)
         self.inbound = Inbound(config)
-        self.origin_reader = OriginReader(self.origin, config.link_bytes_per_s, self.cores, self.inbound)
+        self.origin_reader = OriginReader(self.stores, config.link_bytes_per_s, self.cores, self.inbound)
         self.pool = FetchPool()
         self.further_connections = threading.BoundedSemaphore(FURTHER_CONNECTIONS)
         self.write_back_threads = asyncio.Semaphore(WRITE_BACK_THREADS)

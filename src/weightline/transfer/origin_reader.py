@@ -93,17 +93,17 @@ class OriginReader:
 
     def __init__(
         self,
-        origin: Stores,
+        stores: Stores,
         link_bytes_per_s: float | None = None,
         cores: CoreBudget | None = None,
         inbound: Inbound | None = None,
     ) -> None:
-        self.origin = origin
+        self.stores = stores
         self.bodies = Hedger(margin=3, least_s=0.5, first_guess_s=1.0)
         """Repeats a range that is slow to arrive in full. The bucket repeats one that gets no answer."""
-        self.refusal = OriginRefusal(origin)
+        self.refusal = OriginRefusal(stores)
         self._inbound = inbound
-        self._evidence = Evidence(origin, self._examiner_of)
+        self._evidence = Evidence(stores, self._examiner_of)
         self.ranges_proved = self._evidence.ranges_read
         self.proof_bytes = self.hashed_bytes = 0
         """What has been read only to prove that a store has it, and what a store has hashed instead."""
@@ -128,7 +128,7 @@ class OriginReader:
             await asyncio.wrap_future(self._closed)
 
     def follow(self, mirrors: Sequence[Mirror], first: str) -> None:
-        self._loop.call_soon_threadsafe(self.origin.follow, mirrors, first)
+        self._loop.call_soon_threadsafe(self.stores.follow, mirrors, first)
 
     def submit(self, read: Coroutine[Any, Any, T]) -> Future[T]:
         return asyncio.run_coroutine_threadsafe(read, self._loop)
@@ -147,19 +147,21 @@ class OriginReader:
 
     async def claimed(self, version: str) -> Manifest | None:
         """The manifest that the origin has on record for that name. Call it from any event loop."""
-        claim = await asyncio.wrap_future(self.submit(self.origin.claim_of(version_of(version))))
+        claim = await asyncio.wrap_future(self.submit(self.stores.origin.claim_of(version_of(version))))
         manifests = (claim.manifest, *part_manifests(claim.manifest, claim.terms.parts)) if claim else ()
         return next((each for each in manifests if each.version == version), None)
 
     async def has_purged(self, version: str) -> bool:
         """Call it from any event loop."""
         return await asyncio.wrap_future(
-            self.submit(exists(self.origin.bucket, purged_key(version_of(version))))
+            self.submit(exists(self.stores.origin.bucket, purged_key(version_of(version))))
         )
 
     async def needed_among(self, files: Sequence[FileEntry]) -> tuple[FileEntry, ...]:
         """Those that the origin's records give to an unpurged version. Call it from any event loop."""
-        claims = await asyncio.wrap_future(self.submit(self.origin.claims_beyond((), note_damage=False)))
+        claims = await asyncio.wrap_future(
+            self.submit(self.stores.origin.claims_beyond((), note_damage=False))
+        )
         hashes = {file.sha256 for manifest, _ in claims for file in manifest.files}
         return tuple(file for file in files if file.sha256 in hashes)
 
@@ -217,7 +219,7 @@ class OriginReader:
             self._bytes -= booked
 
     def _room_bytes(self) -> float:
-        if (bucket := self.origin.bucket).limit.is_scarce:
+        if (bucket := self.stores.origin.bucket).limit.is_scarce:
             return MEMORY_BYTES
         ahead_s = max(ROOM_S, ROOM_ANSWERS * bucket.quickest_answer_s, ROOM_RANGES * self.bodies.quickest_s)
         return max(self.link_bytes_per_s * ahead_s, LEAST_ROOM_BYTES)

@@ -146,7 +146,7 @@ class OriginSource:
         self._bytes_per_s = min(self._peak_bytes_per_s, reader.link_bytes_per_s)
         if time.monotonic() < self._waited_at + PEAK_S:
             self._bytes_per_s = max(self._bytes_per_s, reader.arriving_bytes_per_s / reader.source_count)
-        answers_s = AHEAD_ANSWERS * reader.origin.bucket.answer_s
+        answers_s = AHEAD_ANSWERS * reader.stores.origin.bucket.answer_s
         self._ahead_bytes = self._bytes_per_s * min(max(answers_s, AHEAD_S[0]), AHEAD_S[1])
         if (range_s := self._quickest_range_s) and range_s > SLOW_RANGE_S:
             # Such ranges end in batches, which inflate the peaks.
@@ -195,7 +195,7 @@ class OriginSource:
         """So that the next try reads that one, if the origin has several."""
         if wrong.chunk != CHUNK_LIST:
             looking = self._reader.submit(
-                self._reader.origin.prefer_right_copy(wrong.file.entry, wrong.chunk)
+                self._reader.stores.prefer_right_copy(wrong.file.entry, wrong.chunk)
             )
             wait([looking], OTHER_COPIES_S)
             looking.cancel()
@@ -207,7 +207,7 @@ class OriginSource:
         self.mover.close()
         used = self._received_bytes + sum(read.job.wire_bytes for read in self._reads)
         dropped = sum(read.job.plain_bytes(read.job.stored) for read in self._reads)
-        repeated = self._reader.bodies.repeated_bytes + self._reader.origin.bucket.repeated_bytes
+        repeated = self._reader.bodies.repeated_bytes + self._reader.stores.origin.bucket.repeated_bytes
         if used:
             counts = {"used": used, "dropped": dropped, "repeated_by_agent": repeated}
             log.info("stopped reading a stripe from the origin", extra={"bytes": counts})
@@ -224,7 +224,7 @@ class OriginSource:
 
     @property
     def _are_requests_scarce(self) -> bool:
-        return self._reader.origin.bucket.limit.is_scarce
+        return self._reader.stores.origin.bucket.limit.is_scarce
 
     def _measure(self, read: _Read) -> None:
         """Measures the rate from all that was delivered while this read was in flight.
@@ -292,7 +292,7 @@ class OriginSource:
         try:
             if run[0].chunk == CHUNK_LIST:
                 async with asyncio.timeout(LOST_S):
-                    chunk_list = await self._reader.origin.chunk_list(file)
+                    chunk_list = await self._reader.stores.chunk_list(file)
                 self._arrived_bytes += len(chunk_list)
                 return memoryview(chunk_list)
             offset, length = run[0].chunk * file.chunk_bytes, sum(piece.size for piece in run)
@@ -336,7 +336,7 @@ class OriginSource:
         ahead_s = max(
             PACED_AHEAD_S,
             2 * self._quickest_range_s,
-            PACED_AHEAD_ANSWERS * self._reader.origin.bucket.quickest_answer_s,
+            PACED_AHEAD_ANSWERS * self._reader.stores.origin.bucket.quickest_answer_s,
         )
         while len(self._parts_out) >= ahead_s / PART_S:
             await asyncio.wait(self._parts_out, return_when=asyncio.FIRST_COMPLETED)
@@ -349,7 +349,7 @@ class OriginSource:
         # Only a range that may take long has to show that it is moving. Others come in one buffer.
         at_once = length <= self._ahead_bytes or self._reader.arriving_bytes_per_s > FAST_BYTES_PER_S
         async with asyncio.timeout(LOST_S) as silence:
-            async for buffer in self._reader.origin.read(
+            async for buffer in self._reader.stores.read(
                 file, offset, length, at_once, lambda: heads.append(time.monotonic())
             ):
                 buffers.append(buffer)

@@ -162,7 +162,7 @@ class StripeFetcher:
                 self._source = self._connect(action.source, action.timeout_s)
             else:
                 if self.machine.reason and self.machine.reason.code is Code.ORIGIN_CHANGED:
-                    self._context.origin.forget_copies()
+                    self._context.stores.forget_copies()
                 self._source = OriginSource(self._context, self._copy)
         except OSError as error:
             return self._failure(error)

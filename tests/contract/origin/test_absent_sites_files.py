@@ -4,6 +4,7 @@ from unittest.mock import Mock
 
 from weightline.controller.sessions.shared_files import SharedFiles
 from weightline.origin.register import SHELVES, Shelf, shelf_of
+from weightline.origin.stores import Stores
 from weightline.policy.state import CatalogState
 from weightline.records.manifests import FileEntry
 from weightline.records.rulings import Taken
@@ -19,7 +20,7 @@ async def test_a_file_is_free_only_if_the_register_shows_that_no_name_is_unaccou
     sites = Mock(me=Site("a", fleet="f", own=True), others=lambda: {"b": Site("b")})
     sites.home.catalog.state, sites.round_trip_s, sites.is_reachable = CatalogState(), {}.get, {}.get
     sites.home.catalog.state.sites.update(a=sites.me, b=Site("b", since=1))
-    shared = SharedFiles(sites, Mock(), writer := origin.writer())
+    shared = SharedFiles(sites, Mock(), Stores(writer := origin.writer()))
     assert await is_spared()
     for number in range(SHELVES):
         await Shelf(writer.bucket, "f", number).enter([], are_all=True)

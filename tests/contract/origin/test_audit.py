@@ -11,7 +11,8 @@ from tests.support.origin.stand_in import noise, save, write_folder
 from tests.support.policy.scheduling import manifest
 from tests.support.transfer.rig import until
 from weightline.controller.leader.audit import Audit
-from weightline.origin.examiner import Examiner
+from weightline.origin.evidence import plain_examiner
+from weightline.origin.stores import Stores
 from weightline.policy.scheduler import versions
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.records.commands import RecordDamage
@@ -33,9 +34,7 @@ async def leader(origin, tmp_path, monkeypatch):
         versions.record_damage(cache, command)
 
     catalog = SimpleNamespace(state=cache.state, loaded=True, format=2, cluster="")
-    audit = Audit(
-        catalog, Examiner(writer.bucket, writer.copies), submit, lambda: True, time.time, {}, writer
-    )
+    audit = Audit(catalog, plain_examiner, submit, lambda: True, time.time, {}, Stores(writer))
     for kind in cache.state.tables:
         cache.listen(kind, lambda old, new: audit.catalog_changed([(old, new)]))
     manifest = await save(writer, "m:1", write_folder(tmp_path / "m", FILES))
@@ -57,7 +56,13 @@ async def test_overlapping_verifications_share_a_pass_that_began_after_their_cal
 
     catalog = SimpleNamespace(state=state.state, cluster="")
     audit = Audit(
-        catalog, SimpleNamespace(damage_in=damage_in), AsyncMock(), lambda: True, time.time, {}, AsyncMock()
+        catalog,
+        lambda _: SimpleNamespace(damage_in=damage_in),
+        AsyncMock(),
+        lambda: True,
+        time.time,
+        {},
+        AsyncMock(),
     )
     first = asyncio.create_task(audit.verify("m:1", ()))
     await until(lambda: len(passes) == 1)
@@ -109,7 +114,7 @@ async def test_a_file_is_looked_at_again_once_another_site_withdraws_its_finding
     examiner = SimpleNamespace(damage_in=AsyncMock(side_effect=lambda *_, **__: list(lost)))
     submit = AsyncMock(side_effect=lambda command: versions.record_damage(cache, command))
     catalog = SimpleNamespace(state=cache.state, loaded=True, cluster="")
-    audit = Audit(catalog, examiner, submit, lambda: True, time.time, {}, AsyncMock())
+    audit = Audit(catalog, lambda _: examiner, submit, lambda: True, time.time, {}, AsyncMock())
     audit.found_elsewhere = lambda: {("paris", each.sha256) for each in lost}
     running = asyncio.create_task(audit.run())
     try:
@@ -155,7 +160,7 @@ async def test_another_sites_repair_is_found_while_the_round_is_busy_with_other_
     submit = AsyncMock(side_effect=lambda command: versions.record_damage(cache, command))
     catalog = SimpleNamespace(state=cache.state, loaded=True, cluster="")
     examiner = SimpleNamespace(damage_in=looks)
-    audit = Audit(catalog, examiner, submit, lambda: True, time.time, {}, AsyncMock())
+    audit = Audit(catalog, lambda _: examiner, submit, lambda: True, time.time, {}, AsyncMock())
     cache.listen(Version, lambda old, new: audit.catalog_changed([(old, new)]))
     running = asyncio.create_task(audit.run())
     try:

@@ -26,7 +26,8 @@ class Site:
         )
         self.core = SimpleNamespace(
             catalog=self.catalog,
-            origin=SimpleNamespace(bucket=self.bucket, mirrors=[]),
+            origin=(own := SimpleNamespace(bucket=self.bucket)),
+            stores=SimpleNamespace(origin=own, mirrors=[]),
             config=SimpleNamespace(
                 name="c0", mirror=None, backup_every_s=HOUR_S, authority=tmp_path / "authority"
             ),
@@ -70,7 +71,7 @@ async def test_one_is_taken_each_hour_and_the_last_day_is_kept(site):
 
 async def test_a_mirror_gets_each_and_keeps_as_many(site, tmp_path):
     async with origin_in_loop(tmp_path / "mirror") as mirror:
-        site.core.origin.mirrors = [SimpleNamespace(bucket=(bucket := mirror.writer().bucket), is_away=False)]
+        site.core.stores.mirrors = [SimpleNamespace(bucket=(bucket := mirror.writer().bucket), is_away=False)]
         await site.pass_hours(KEPT + 2)
         assert await backups.listed(bucket) == await backups.listed(site.bucket)
 

@@ -18,6 +18,7 @@ from weightline.origin.disk import ObjectFiles
 from weightline.origin.listing import leave_witness, whole_sizes
 from weightline.origin.process import serve
 from weightline.origin.server import LONG_LISTINGS_AT_ONCE, SHORT_LISTING, StandIn
+from weightline.origin.stores import Stores
 
 VERSIONS = 3_000
 
@@ -89,7 +90,7 @@ async def test_a_whole_listing_goes_on_after_its_short_first_page(crowded):
 
 
 async def test_a_site_lists_few_keys_for_its_own_facts_among_many_sites(crowded, monkeypatch):
-    lists = LastingLists(crowded.writer().bucket, Mock())
+    lists = LastingLists(Stores(crowded.writer()), Mock())
     await asyncio.gather(*(lists.write("c0", Lasting(f"{number:016x}")) for number in range(100)))
     listed = count_listed(monkeypatch)
     assert await lists.read([own := f"{50:016x}"]) == {own: Lasting(own)} and len(listed) < 50

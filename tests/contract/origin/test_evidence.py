@@ -80,7 +80,7 @@ async def store(request, tmp_path):
             access, token = OriginAccess(url=f"s3://{name}", options=s3.options | options), None
         writer = store.writer = Origin(access, token=token)
         files = (await save(writer, "m:1", write_folder(tmp_path / "m", FILES))).files
-        store.judge = Judge(Stores(access, HOST_NETWORK, token=token), files)
+        store.judge = Judge(Stores(Origin(access, HOST_NETWORK, token=token)), files)
         found = await writer.copies.find([file.sha256 for file in files])
         store.copies = {file.path: found[file.sha256][0] for file in files}
 
@@ -162,7 +162,7 @@ async def test_ten_victims_take_one_request_at_the_own_origin(origin, tmp_path, 
     ):  # Or a small file's bytes may be dated a second later, and be hashed.
         os.utime(record)
     origin.holding(noise(100_000, (3, 1))).unlink()
-    judge = Evidence(Stores(origin.access, HOST_NETWORK))
+    judge = Evidence(Stores(Origin(origin.access, HOST_NETWORK)))
     monkeypatch.setattr(StandIn, "answer", lambda self, request: asked.append(1) or answer(self, request))
     assert await asyncio.gather(*map(judge.look, every[4:] + every[:3])) == [[]] * 9 and len(asked) == 1
     found = await asyncio.gather(*map(judge.look, every))
@@ -179,7 +179,7 @@ async def test_a_bucket_is_asked_everything_in_two_round_trips(store, tmp_path):
         await waves["list-type" not in request.query].wait()
 
     store.fake.fault = wait_for_the_others
-    judge = Evidence(Stores(store.writer.bucket.access))
+    judge = Evidence(Stores(Origin(store.writer.bucket.access)))
     assert await asyncio.wait_for(asyncio.gather(*map(judge.damage_in, every)), 20) == [[], []]
     assert len(asked) == 32
 
@@ -195,7 +195,7 @@ async def test_a_version_in_place_is_judged_by_the_bucket_that_it_lies_in(
     async with origin_in_loop(tmp_path / "origin") as origin:
         files = (await save(writer := origin.writer(), "m:1", f"s3://{theirs}/m", in_place=True)).files
         access = OriginAccess(url=origin.url, options={"checks_itself": str(is_declared).lower()})
-        judge = Judge(Stores(access, HOST_NETWORK, token=origin.admin_token), files)
+        judge = Judge(Stores(Origin(access, HOST_NETWORK, token=origin.admin_token)), files)
         s3.put(f"{theirs}/m/large", b"a later version of the object")
         assert (await judge.lost(), judge.copies) == ([], (1, 0))
         place = await writer.copies.place((await writer.copies.find([files[0].sha256]))[files[0].sha256][0])
@@ -212,7 +212,7 @@ async def pair(tmp_path, monkeypatch):
         origin_in_loop(tmp_path / "mirror", tokens_file=origin.config.tokens_file) as mirror,
     ):
         writer, node = (
-            Stores(OriginAccess(url=origin.url), network, token=origin.admin_token)
+            Stores(Origin(OriginAccess(url=origin.url), network, token=origin.admin_token))
             for network in (None, HOST_NETWORK)
         )
         for stores in (writer, node):
@@ -230,7 +230,7 @@ async def pair(tmp_path, monkeypatch):
 
 async def test_two_stores_need_only_a_look_once_both_have_been_hashed(pair):
     judge = pair.judge
-    await mirroring.hash_once(pair.writer, judge.files)
+    await mirroring.hash_once(pair.writer.origin, judge.files)
     assert (await judge.lost(), judge.copies) == ([], (0, 1))
     await pair.hash_both()
     assert (await judge.lost(), judge.copies) == ([], (0, 0))

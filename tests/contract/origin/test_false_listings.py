@@ -163,9 +163,7 @@ async def test_a_recovery_does_not_miss_the_list_of_retirements(origin, gateway,
     writer = origin.writer()
     await leave_witness(writer.bucket)
     await writer.bucket.put("v1/catalogs/ours/c0/1.json", b'{"cluster": "ours", "retired": ["m:1"]}')
-    recovery = Recovery(
-        None, Mock(), Stores(writer.bucket.access, token=writer.bucket.given_token), None, Mock()
-    )
+    recovery = Recovery(None, Mock(), Stores(writer), None, Mock())
     assert (await recovery.lists_at_origin(["ours"]))["ours"].retired == {"m:1"}
     gateway.append(
         listings_from(0, float("inf")) if fault == "listing" else lambda sent: ".json" in sent.path and fault

@@ -51,7 +51,7 @@ class Pair:
 
     def stores(self, as_node: bool = False, first: str = "") -> Stores:
         network = HOST_NETWORK if as_node else None
-        stores = Stores(OriginAccess(url=self.origin.url), network, token=self.origin.admin_token)
+        stores = Stores(Origin(OriginAccess(url=self.origin.url), network, token=self.origin.admin_token))
         stores.follow([Mirror("second", self.mirror.url)], first)
         return stores
 
@@ -185,7 +185,7 @@ async def test_a_copy_that_meets_rot_in_its_source_marks_that(pair, has_holder):
     _flip(pair.mirror, 100)
     pair.origin.holding(FILES["large"]).unlink()
     with nullcontext() if has_holder else pytest.raises(WeightlineError, match="no store or machine"):
-        await mirroring.copy_in(stores, claim, stores.every[::-1], [holder] * has_holder)
+        await mirroring.copy_in(stores.origin, claim, stores.every[::-1], [holder] * has_holder)
     assert [await _has_large(each, claim) for each in stores.every] == [has_holder, False]
 
 
@@ -193,7 +193,7 @@ async def test_stores_that_are_rotten_in_neighbouring_chunks_mend_each_other(pai
     claim, stores = await pair.save(), pair.stores()
     _flip(pair.mirror, 100)
     _flip(pair.origin, 100 + (large := claim.manifest.files[1]).chunk_bytes)
-    assert not await mirroring.sound_copies(stores, [large], [large.sha256])
+    assert not await mirroring.sound_copies(stores.origin, [large], [large.sha256])
     for store in stores.every:
         await mirroring.copy_in(store, claim, stores.every, [])
     for store in (pair.origin, pair.mirror):
@@ -240,7 +240,7 @@ async def test_a_fill_that_pauses_anywhere_keeps_its_files_from_another_versions
     stores, purger = pair.stores(), pair.stores().mirrors[0]
     pauses = Pauses(purger.bucket, step)
     clearing = await pauses.run_until_paused(purger.clear(purged.manifest, ()))
-    assert await mirroring.copy_in(stores.mirrors[0], kept, [stores], [])
+    assert await mirroring.copy_in(stores.mirrors[0], kept, [stores.origin], [])
     pauses.resume.set()
     await clearing
     assert await read_all(pair.mirror.writer(), kept.manifest.files) == files
@@ -250,7 +250,7 @@ async def test_a_mirror_deletes_only_the_purged_versions_files_and_takes_them_no
     unheld, purged = await pair.save("unheld:1", {"a": noise(100_000)}), await pair.save()
     stores = pair.stores()
     await stores.mirrors[0].clear(purged.manifest, ())
-    assert not await mirroring.copy_in(stores.mirrors[0], purged, [stores], [])
+    assert not await mirroring.copy_in(stores.mirrors[0], purged, [stores.origin], [])
     assert len(pair.mirror.objects("files")) == 1 and await read_all(stores.mirrors[0], unheld.manifest.files)
 
 
@@ -258,7 +258,7 @@ async def test_a_second_folder_outlives_the_first_but_is_no_other_device(origin,
     config = replace(origin.config, dir=str(tmp_path / "one"), mirror_dir=str(tmp_path / "two"))
 
     def stores_at(url: str) -> Stores:
-        stores = Stores(OriginAccess(url=url), HOST_NETWORK, token=origin.admin_token)
+        stores = Stores(Origin(OriginAccess(url=url), HOST_NETWORK, token=origin.admin_token))
         stores.follow([Mirror("mirror", url + SECOND_FOLDER)])
         return stores
 

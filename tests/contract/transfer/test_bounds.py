@@ -81,7 +81,7 @@ async def test_reads_of_the_origin_keep_to_their_room_and_all_finish(
     monkeypatch.setattr(origin_reader, "MEMORY_BYTES", room)
     models = [await rig.publish({"w": noise(2_000_000 + i)}, f"many:{i}") for i in range(3)]
     machine, lengths, most = await rig.machine(), [], []
-    origin = machine.transfers.context.origin
+    origin = machine.transfers.context.stores.origin
     read = origin.read
 
     async def counted(file: Any, offset: int, length: int, *more: Any) -> Any:
@@ -110,7 +110,7 @@ async def test_the_room_for_reads_is_what_the_link_needs_however_late_the_usual_
     rig: Rig, link_bytes_per_s: int | None, answer_s: float, range_s: float, room_mib: int
 ) -> None:
     reader = (await rig.machine(link_bytes_per_s=link_bytes_per_s)).transfers.context.origin_reader
-    for hedger, quickest_s in (reader.origin.bucket._hedger, answer_s), (reader.bodies, range_s):
+    for hedger, quickest_s in (reader.stores.origin.bucket._hedger, answer_s), (reader.bodies, range_s):
         hedger.usual_s = 5.0
         hedger._took_s.extend([quickest_s, 5.0, 5.0])
     assert sum(reader.book(8 * 2**20) for _ in range(200)) == room_mib * 2**20
@@ -121,7 +121,7 @@ async def test_a_read_of_the_origin_that_is_lost_is_made_again(
 ) -> None:
     monkeypatch.setattr(origin_source, "LOST_S", 2.0)
     machine = await rig.machine()
-    origin = machine.transfers.context.origin
+    origin = machine.transfers.context.stores.origin
 
     async def never(file: Any) -> None:
         del origin.chunk_list

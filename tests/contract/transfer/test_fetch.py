@@ -36,7 +36,7 @@ async def test_reads_of_the_origin_run_ahead_only_in_proportion_to_what_has_arri
     rig: Rig, model: Model, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     machine = await rig.machine()
-    origin = machine.transfers.context.origin
+    origin = machine.transfers.context.stores.origin
     read, asked, arrived, excess, growth = origin.read, 0, 0, 0, 0.0
 
     async def counted(file: FileEntry, offset: int, length: int, *more: object) -> AsyncIterator[Buffer]:

@@ -56,7 +56,7 @@ async def test_a_machine_learns_with_no_fetch_that_the_origin_answers_it_again(
         raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "Connection refused")
 
     with monkeypatch.context() as outage:
-        outage.setattr(reader.origin, "read", refuse)
+        outage.setattr(reader.stores, "read", refuse)
         fetch = machine.fetch(model, FetchPlan())
         await until(lambda: refusals)
         await fetch.close()
@@ -133,7 +133,7 @@ async def test_a_client_that_panics_for_good_is_replaced(
             raise panic("rust future panicked")
 
     machine = await rig.machine()
-    monkeypatch.setattr(machine.transfers.context.origin.bucket, "_store", Poisoned())
+    monkeypatch.setattr(machine.transfers.context.stores.origin.bucket, "_store", Poisoned())
     await machine.get(model, FetchPlan())
 
 
@@ -172,7 +172,7 @@ async def test_a_sites_configured_pace_eases_while_every_answer_is_late(
 ) -> None:
     model, expect, paces = await rig.publish({"w": noise(4 * 2**20)}), OriginSource.expect, []
     machine = await rig.machine()
-    origin = machine.transfers.context.origin_reader.origin
+    origin = machine.transfers.context.stores.origin
     read = origin.read
 
     async def behind_a_queue(file: Any, offset: int, *arguments: Any) -> Any:

@@ -45,7 +45,9 @@ class Controllers:
 
         catalog = SimpleNamespace(state=self.cache.state, loaded=True, format=2, cluster="")
         examiner = Examiner(self.origin.bucket, self.origin.copies)
-        audit = Audit(catalog, examiner, submit, lambda: True, time.time, self.reports, self.origin)
+        audit = Audit(
+            catalog, lambda _: examiner, submit, lambda: True, time.time, self.reports, Stores(self.origin)
+        )
         self.cache.listen(Version, lambda old, new: audit.catalog_changed([(old, new)]))
         return audit
 
@@ -82,7 +84,7 @@ class Fleet(Controllers):
             format=3,
         )
         telemetry = SimpleNamespace(reports=self.reports, presence=self._presence)
-        self.holders = Holders(self.catalog, telemetry, self._ask, origin, None, None)
+        self.holders = Holders(self.catalog, telemetry, self._ask, Stores(origin), None, None)
         self.examiner = Examiner(origin.bucket, origin.copies)
         self.departures = Departures(
             self.catalog, self.holders, self.leader, self._evidence, self.reports, time.monotonic, AsyncMock()
@@ -90,7 +92,7 @@ class Fleet(Controllers):
         self.cache.listen(Machine, lambda old, new: self.departures.catalog_changed([(old, new)]))
 
     def _evidence(self) -> Evidence:
-        return Evidence(Stores(self.origin.bucket.access), lambda _: self.examiner, keeps_reads=True)
+        return Evidence(Stores(self.origin), lambda _: self.examiner, keeps_reads=True)
 
     def add(self, name: str, *held: str, condition: str = "sound", remains: tuple[str, ...] = ()) -> None:
         duty = Duty.DRAINING if condition == "draining" else Duty.ACTIVE

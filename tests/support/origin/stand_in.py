@@ -21,6 +21,7 @@ from weightline.origin import server
 from weightline.origin.layout import Claim
 from weightline.origin.process import serve
 from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.publish.upload import upload
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.reasons import WeightlineError
@@ -135,9 +136,10 @@ def listing(entries: list[FileEntry] | tuple[FileEntry, ...]) -> list[tuple[str,
     return [(entry.path, entry.bytes, entry.sha256) for entry in entries]
 
 
-async def save(origin: Origin, version: str, source: str, **options: bool) -> Manifest:
+async def save(into: Origin | Stores, version: str, source: str, **options: bool) -> Manifest:
     """The origin's side of a publish: the client's upload, and then the controller's steps."""
-    manifest = await origin.complete_manifest(version, listing(await upload(source, origin, **options)))
+    origin = into.origin if isinstance(into, Stores) else into
+    manifest = await origin.complete_manifest(version, listing(await upload(source, into, **options)))
     await origin.claim(Claim(manifest, 1))
     return manifest
 

@@ -210,7 +210,8 @@ class RecoveringController(Controller):
     def _config(self) -> ControllerConfig:
         members, folder = self._cluster.members, str(self.folder)
         config = replace(super()._config(), members=members, etcd_credentials=folder, dead_after_s=300.0)
-        return config if self._cluster.has_origin else replace(config, origin=OriginAccess(url=NO_ORIGIN))
+        url = self._cluster.origin_url if self._cluster.has_origin else NO_ORIGIN
+        return replace(config, origin=OriginAccess(url=url))
 
     def _catalog(self) -> FakeCatalog:
         replica = FoundingReplica(self._cluster, self._config())
@@ -220,7 +221,7 @@ class RecoveringController(Controller):
 class Cluster:
     """What `init` makes: controllers with authorities of their own."""
 
-    has_origin = True
+    has_origin, origin_url = True, "https://origin"
 
     def __init__(self, number: int, rng: Random, network: Network, store: MemoryStore, folder: Path) -> None:
         self.number, self.store, self.folder = number, store, folder / str(number)

@@ -26,7 +26,7 @@ from weightline.sites.tokens import InvitationToken
 
 class SimulatedSite(Cluster):
     def __init__(self, name: str, fleet: "Fleet", has_origin: bool = True) -> None:
-        self.has_origin = has_origin
+        self.has_origin, self.origin_url = has_origin, fleet.origin_url
         self.name, self.machines, self._apis = name, list[Machine](), dict[Core, Api]()
         self._fleet = fleet
         fleet.founded += 1
@@ -97,6 +97,8 @@ class Fleet:
             way in self.network.severed_sites
             for way in ((PROCESS.get().site, ORIGIN), (ORIGIN, PROCESS.get().site))
         )
+        self.origin_url = Cluster.origin_url
+        """For the sites that are made from now on."""
         self.sites: dict[str, SimulatedSite] = {}
         self.on_controller: Callable[[Any], None] = lambda _: None
 

@@ -18,6 +18,7 @@ from weightline.common.config import OriginAccess
 from weightline.controller.departures import Departures
 from weightline.controller.sessions.holders import Holders
 from weightline.origin.evidence import Evidence
+from weightline.origin.store import Origin
 from weightline.origin.stores import Stores
 from weightline.policy.agent import events, layout
 from weightline.policy.agent.leases import RECENT_S
@@ -74,11 +75,16 @@ class World(Cluster):
         self.loop.time = lambda: self.now
         self.loaded, self.recovering, self.format, self.linked_in = True, False, LEVEL, {}
         self.holders_of = Holders(
-            self, self, self.vouch, SimpleNamespace(claims_beyond=self.no_claims), None, None
+            self,
+            self,
+            self.vouch,
+            SimpleNamespace(origin=SimpleNamespace(claims_beyond=self.no_claims)),
+            None,
+            None,
         )
         self.cluster = "only"
         audit = SimpleNamespace(look_into=lambda _: asyncio.sleep(0))
-        stores = Stores(OriginAccess(url="https://origin"))
+        stores = Stores(Origin(OriginAccess(url="https://origin")))
         self.departures = Departures(
             self,
             self.holders_of,

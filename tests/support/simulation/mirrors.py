@@ -45,20 +45,14 @@ class WithMirror(SharedNames):
         random.seed(seed)
         # With no keys, a real client of the mirror's URL would ask the cloud's metadata address.
         abandoned.list_uploads = lambda *_: asyncio.sleep(0, [])
-        Bucket._connect = bucket_requests._request = _leave_the_simulation
+        bucket_requests._request = _leave_the_simulation
+        self.by_url = {self.fleet.origin_url: self.store, URL: self.mirror}
+        Bucket._connect = lambda bucket, *_: self.by_url.get(bucket.access.url) or _leave_the_simulation()
+        Bucket.hedged = lambda _, request, *__: request()
 
     def _booted(self, controller: Any) -> None:
         core = controller.core
-
-        def open_mirror(record):
-            mirror = opened(record)
-            mirror.bucket._connect = lambda *_: self.mirror
-            mirror.bucket.hedged = lambda request, *_: request()
-            return mirror
-
-        bucket, old = core.origin.bucket, self.fleet.store
-        bucket._connect = lambda *_: self.mirror if bucket.access.url == URL else old
-        opened, core.origin.open = core.origin.open, open_mirror
+        del core.origin.bucket._connect
         for work in (
             core.mirrors.run,
             core.keep_up_stores,

@@ -9,7 +9,6 @@ from collections import Counter
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 from tests.support.simulation.clockwork import PROCESS
 from tests.support.simulation.clusters import simulate_surroundings
@@ -17,7 +16,6 @@ from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.mirrors import URL, WithMirror
 from tests.support.simulation.names import CALLERS, GUEST, REGIONS, ROUND_S
 from tests.support.simulation.world import play
-from weightline.common.config import OriginAccess
 from weightline.controller import sweeping
 from weightline.controller.api import mirrors as calls
 from weightline.controller.api import versions
@@ -62,11 +60,6 @@ class Promoting(WithMirror):
         )
         await self._settle()
 
-    def _booted(self, controller: Any) -> None:
-        super()._booted(controller)
-        if controller.process.site == "late":  # It is made after the promotion, so for the new origin.
-            controller.core.origin.bucket.move_to(OriginAccess(url=URL))
-
     async def _play_round(self, trouble) -> None:
         self.round += 1
         self.names = [f"m{index}:{self.round}" for index in range(5)] + self.rng.sample(
@@ -91,6 +84,7 @@ class Promoting(WithMirror):
         )
         # As an operator would, by publishing again what had not been mirrored.
         self.mirror.objects |= {key: data for key, data in self.old.objects.items() if layout.copy_at(key)}
+        self.fleet.origin_url = URL
         self.store, self.before = self.mirror, set(filter(layout.copy_at, self.mirror.objects))
 
     async def _save_apart(self, promoter: SimulatedSite, apart: SimulatedSite) -> None:

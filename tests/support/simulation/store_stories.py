@@ -335,7 +335,7 @@ async def a_refused_restore_follows_no_strangers_promotion(world: WithMirror, a:
     with pytest.raises(WeightlineError, match="another cluster"):
         await neighbour.restore(backup)
     await asyncio.sleep(10)
-    assert not any(each.core.origin.promoted for each in neighbour.controllers)
+    assert not any(each.core.stores.promoted for each in neighbour.controllers)
 
 
 @story

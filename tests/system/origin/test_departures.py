@@ -13,6 +13,7 @@ from tests.support.origin.stand_in import write_folder
 from tests.support.transfer.rig import until
 from weightline.controller.sessions.other_versions import OtherVersions
 from weightline.origin.layout import purged_key
+from weightline.origin.stores import Stores
 from weightline.policy.scheduler import machines
 from weightline.protocol.messages import GivingUp, Needed, Vouched
 from weightline.records.catalog import Deletion
@@ -246,7 +247,7 @@ async def test_that_list_outlasts_a_restart_if_it_is_whole_and_of_this_catalog(f
     fleet.cache.write(purged)
 
     async def start() -> tuple[OtherVersions, asyncio.Task]:
-        others = OtherVersions(fleet.catalog, fleet.origin)
+        others = OtherVersions(fleet.catalog, Stores(fleet.origin))
         others.catalog_changed([(None, purged)])
         running = asyncio.create_task(others.run(note))
         await until(lambda: others._listing)

@@ -15,13 +15,14 @@ from weightline.common.config import OriginConfig, load
 from weightline.controller.origin_tokens import OriginTokens
 from weightline.net.pki.authority import credential_of, load_key, signing_request
 from weightline.origin.machine_tokens import REVOKED, machine_token, revocation_key
+from weightline.origin.stores import Stores
 from weightline.records.machines import Enrolment
 from weightline.records.teams import NamedToken
 
 
 @pytest.fixture
 async def tokens(origin):
-    tokens = OriginTokens(origin.access, origin.writer().bucket)
+    tokens = OriginTokens(origin.access, Stores(origin.writer()))
     running = asyncio.create_task(tokens.run())
     yield tokens
     running.cancel()
@@ -55,8 +56,8 @@ async def test_a_revocation_ends_one_machines_token(origin, tokens):
 
 async def test_a_long_list_is_compared_only_when_the_origin_has_been_put_back(origin, monkeypatch):
     monkeypatch.setattr("weightline.controller.origin_tokens.COMPARE_EVERY_S", 0.01)
-    bucket = origin.writer().bucket
-    tokens, bucket.sizes = OriginTokens(origin.access, bucket), AsyncMock(wraps=bucket.sizes)
+    bucket = (writer := origin.writer()).bucket
+    tokens, bucket.sizes = OriginTokens(origin.access, Stores(writer)), AsyncMock(wraps=bucket.sizes)
     tokens.lapsed = lambda: frozenset({"lapsed"})
     running = asyncio.create_task(tokens.run())
 
@@ -82,7 +83,7 @@ async def test_a_long_list_is_compared_only_when_the_origin_has_been_put_back(or
 async def test_an_origin_that_is_put_back_soon_regains_its_newest_revocation(origin, monkeypatch, newer):
     """That may be a publisher's, or a machine's whose time is not the latest, as after a restore."""
     monkeypatch.setattr("weightline.controller.origin_tokens.COMPARE_EVERY_S", 0.01)
-    bucket, many = origin.writer().bucket, dict.fromkeys((f"c{n}" for n in range(30)), 5.0)
+    bucket, many = (writer := origin.writer()).bucket, dict.fromkeys((f"c{n}" for n in range(30)), 5.0)
     for each in many:
         await bucket.put(revocation_key(each), b"")
     backup, last = await bucket.sizes(REVOKED), "ab" * 16
@@ -90,7 +91,7 @@ async def test_an_origin_that_is_put_back_soon_regains_its_newest_revocation(ori
         "publisher": NamedToken(last * 2, "ci", "publish", revoked=True),
         "machine": Enrolment("n", None, (last,), revoked_at={last: 1.0}),
     }[newer]
-    tokens = OriginTokens(origin.access, bucket)
+    tokens = OriginTokens(origin.access, Stores(writer))
     tokens.catalog_changed([(None, Enrolment("m", None, (*many,), revoked_at=many)), (None, record)])
     running = asyncio.create_task(tokens.run())
     async with asyncio.timeout(30):

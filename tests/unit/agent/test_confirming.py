@@ -123,7 +123,9 @@ async def test_other_sites_are_asked_only_in_place_of_a_download_or_an_absent_or
         turn = ProvingTurn(number, Turn(counts_s=0.0 if is_vouched else None))
         return turn if asked[1:] else Needed(number, MODEL.files, may_rely=True)
 
-    agent.origin.origin = SimpleNamespace(bucket=SimpleNamespace(is_own=store == "hashes"))
+    agent.origin.stores = SimpleNamespace(
+        origin=SimpleNamespace(bucket=SimpleNamespace(is_own=store == "hashes"))
+    )
     agent.origin.lost_among, agent.controller = lost_among, controller
     answer = await agent.first(is_answer)
     assert len(asked) == 1 + (store in ("is read whole", "is away"))
@@ -151,7 +153,7 @@ async def test_another_site_may_vouch_while_a_start_waits_for_a_slow_hash(
         turn = ProvingTurn(number, Turn(counts_s=0.0 if is_vouched else None))
         return turn if asked[1:] else Needed(number, MODEL.files, may_rely=True)
 
-    agent.origin.origin = SimpleNamespace(bucket=SimpleNamespace(is_own=True))
+    agent.origin.stores = SimpleNamespace(origin=SimpleNamespace(bucket=SimpleNamespace(is_own=True)))
     agent.origin.lost_among, agent.controller = lost_among, controller
     answer = await agent.first(is_answer, ahead="reserve" in doing)
     assert len(asked) == 1 + (doing == "hashing") and not answer.problem
@@ -192,7 +194,9 @@ async def test_no_other_sites_word_outranks_damage_that_it_has_found(agent, monk
             await asyncio.sleep(0.001)
         return lost
 
-    agent.origin.origin = SimpleNamespace(bucket=SimpleNamespace(is_own=store == "hashes slowly"))
+    agent.origin.stores = SimpleNamespace(
+        origin=SimpleNamespace(bucket=SimpleNamespace(is_own=store == "hashes slowly"))
+    )
     if found_by == "a check":
         agent.origin.lost_among.return_value = lost
     await agent.first(is_answer)
@@ -331,7 +335,7 @@ async def test_hashing_gives_way_only_while_a_senior_site_may_vouch(agent, monke
         turn = ProvingTurn(number, Turn(counts_s=0.0 if is_vouched else None))
         return turn if asked[1:] else Needed(number, MODEL.files, may_rely=True, has_seniors=True)
 
-    agent.origin.origin = SimpleNamespace(bucket=SimpleNamespace(is_own=True))
+    agent.origin.stores = SimpleNamespace(origin=SimpleNamespace(bucket=SimpleNamespace(is_own=True)))
     agent.origin.lost_among, agent.controller = lost_among, controller
     answer = await agent.first(is_answer)
     assert (gave_way, answer.lost) == (([True], ()) if is_vouched else ([True, False], ("w",)))

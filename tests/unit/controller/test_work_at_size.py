@@ -31,9 +31,9 @@ class Stores:
 
     def __init__(self) -> None:
         self.state, store = CatalogState(), SimpleNamespace(id=MIRROR.id, record=MIRROR)
-        self.origin = Mock(every=[SimpleNamespace(id=ORIGIN), store], mirrors=[store])
-        self.origin.bucket.checks_itself = False
-        core = Mock(catalog=Mock(state=self.state), origin=self.origin, names=Mock(is_guest=False))
+        self.stores = stores = Mock(every=[SimpleNamespace(id=ORIGIN), store], mirrors=[store])
+        stores.origin.bucket.checks_itself = False
+        core = Mock(catalog=Mock(state=self.state), stores=stores, names=Mock(is_guest=False))
         self.mirrors = Mirrors(core)
         self.risks = StoreRisks(core, self.mirrors)
         self.commit(*VERSIONS, *(Stored(each.name, whole_in=(ORIGIN, MIRROR.id)) for each in VERSIONS))
@@ -65,7 +65,7 @@ def test_a_status_follows_every_change_of_what_the_stores_have():
     stores.commit(replace(VERSIONS[4], purged=True), Deletion(Stored, "m:4"))
     stores.commit(Stored("m:2", whole_in=(ORIGIN, MIRROR.id)))
     assert not stores.said()
-    stores.origin.every.pop()
+    stores.stores.every.pop()
     assert "has m:0, m:1, m:2 and 2 more" in stores.said()
 
 

@@ -50,7 +50,7 @@ async def test_verify_checks_the_other_versions_and_does_not_pass(damage):
         return damage
 
     catalog, examiner = SimpleNamespace(state=cache.state, cluster=""), SimpleNamespace(damage_in=damage_in)
-    audit = Audit(catalog, examiner, AsyncMock(), lambda: True, time.time, {}, AsyncMock())
+    audit = Audit(catalog, lambda _: examiner, AsyncMock(), lambda: True, time.time, {}, AsyncMock())
     (item,) = (await _verify_origin(SimpleNamespace(core=SimpleNamespace(audit=audit)), VerifyBody())).items
     assert item.damaged == ("near:1",) * len(damage)
     assert item.reason.code == (Code.ORIGIN_CHANGED if damage else Code.ORIGIN_UNAVAILABLE)

@@ -210,7 +210,7 @@ class Confirmations:
         reading = hashing or threading.Event()
 
         def on_reading() -> None:
-            if hashing and not self._origin.origin.bucket.is_own:
+            if hashing and not self._origin.stores.origin.bucket.is_own:
                 raise _TakesADownload
             reading.set()
 

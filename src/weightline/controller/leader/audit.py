@@ -9,6 +9,7 @@ import asyncio
 import logging
 import random
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from functools import lru_cache
 from itertools import islice
 
 from weightline.catalog.catalog import Catalog
@@ -17,6 +18,7 @@ from weightline.origin import layout
 from weightline.origin.examiner import Examiner, Unfinished
 from weightline.origin.listing import whole_pages
 from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.origin.uses import MOST_LOOKS
 from weightline.policy.sites.places import crowding, is_guest
@@ -57,12 +59,12 @@ class Audit:
     def __init__(
         self,
         catalog: Catalog,
-        examiner: Examiner,
+        examiner_of: Callable[[Origin], Examiner],
         submit: Callable[[Command], Awaitable[Outcome]],
         leads: Callable[[], bool],
         now: Callable[[], float],
         reports: Mapping[str, Report],
-        origin: Origin,
+        stores: Stores,
         *,
         ask_trusted_site: Callable[[Version], Awaitable[list[Damage]]] = lambda _: asyncio.sleep(0, []),
         found_elsewhere: Callable[[], set[tuple[str, str]]] = set,
@@ -78,10 +80,10 @@ class Audit:
         """The other sites' findings, in the form of `_heeded`, and a site that has a version."""
         self.mirrored_among, self.on_suspected = mirrored_among, on_suspected
         """The second hears that somebody has found files of a version wanting, perhaps in a mirror."""
-        self._origin = origin
+        self._stores = stores
         self._reports = reports
         self._catalog = catalog
-        self._examiner = examiner
+        self._examiner_of = lru_cache(1)(examiner_of)
         self._submit = submit
         self._leads = leads
         self._now = now
@@ -197,7 +199,8 @@ class Audit:
         files = [file for file in version.manifest.files if not only or file.sha256 in only]
         unseen = {file.sha256 for file in version.manifest.files} - {file.sha256 for file in files}
         try:
-            damage = await self._examiner.damage_in(files, read, known=self._known_damage(version))
+            examiner = self._examiner_of(self._stores.origin)
+            damage = await examiner.damage_in(files, read, known=self._known_damage(version))
         except Unfinished as unfinished:
             await self._record(version, unfinished.damage, {*unseen, *unfinished.unknown})
             raise
@@ -209,7 +212,7 @@ class Audit:
     async def mend_record(self, version: Version) -> None:
         try:
             is_site = bool(self._catalog.state.sites)
-            await self._origin.mend_claim(layout.Claim.of(version), self._catalog.cluster, is_site)
+            await self._stores.origin.mend_claim(layout.Claim.of(version), self._catalog.cluster, is_site)
         except WeightlineError as error:
             log.warning("cannot check or mend the origin's record of %s: %s", version.name, error)
 
@@ -363,7 +366,7 @@ class Audit:
                 marked: set[str] = set()
 
                 async def look(folder: str) -> None:
-                    async for page in whole_pages(self._origin.bucket, folder):
+                    async for page in whole_pages(self._stores.origin.bucket, folder):
                         marked.update(filter(None, (layout.marked_file(o["path"]) for o in page)))
 
                 files = (file for name in self._catalog.state.versions for file in self._files(name))
@@ -378,7 +381,7 @@ class Audit:
 
     async def _flag_marked(self, marked: set[str]) -> None:
         """Records the files whose every copy is marked. Reading them to be sure may take hours."""
-        found = await self._origin.copies.find(marked)
+        found = await self._stores.origin.copies.find(marked)
         unfit = {sha256 for sha256, copies in found.items() if all(copy.unfit for copy in copies)}
         for name in await self._having(unfit) if unfit else ():
             version = self._catalog.state.versions.get(name)

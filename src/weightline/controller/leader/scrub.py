@@ -57,11 +57,11 @@ class Scrub:
 
     async def _lacks_a_file(self, name: str) -> bool:
         core, claim = self._core, await self._upkeep.claim_of(name)
-        known = self._catalog.state.stored.get(name) if core.origin.mirrors else None
+        known = self._catalog.state.stored.get(name) if core.stores.mirrors else None
         if not (files := [file.sha256 for file in claim.manifest.files if file.bytes]):
             return False
         sha256 = core.sites.home.rng.choice(files)
-        for store in core.origin.every:
+        for store in core.stores.every:
             if store.id in (known.whole_in if known else (ORIGIN,)) and not self._upkeep.is_away(store):
                 copies = (await store.copies.find([sha256]))[sha256]
                 # A bucket's rule may take large objects and leave their records. A mark counts only beside
@@ -104,7 +104,7 @@ class Scrub:
                 if claim.terms.only_in:
                     await upkeep.look(name, is_fresh=False)  # That site may never have heard of it.
             elif upkeep.is_purged(name):
-                if core.origin.mirrors:
+                if core.stores.mirrors:
                     await upkeep.clear(name, again=True)  # A copier may have died before its last look.
             elif may_hold(core.sites.me, claim.terms):
                 for count, file in enumerate(files_of(claim)[done:], done + 1):

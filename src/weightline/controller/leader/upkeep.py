@@ -24,7 +24,7 @@ from weightline.origin.bucket import Gone
 from weightline.origin.layout import Claim
 from weightline.origin.mirroring import files_of, sound_copies
 from weightline.origin.store import Origin
-from weightline.origin.stores import MirrorStore
+from weightline.origin.stores import MirrorStore, refuse_after_promotion
 from weightline.origin.tasks import in_parallel
 from weightline.policy.sites.places import may_hold
 from weightline.policy.state import Transition
@@ -72,7 +72,7 @@ class Upkeep:
         self, core: Basics, mirrors: Mirrors, deleting: Callable[[], AbstractContextManager[None]]
     ) -> None:
         self._core, self._deleting = core, deleting
-        self._catalog, self._stores, self._mirrors = core.catalog, core.origin, mirrors
+        self._catalog, self._stores, self._mirrors = core.catalog, core.stores, mirrors
         self._rng = core.sites.home.rng
         self._file_users = FileUsers(core.catalog)
         self._to_look: dict[str, set[str] | None] = {}
@@ -172,19 +172,19 @@ class Upkeep:
             try:
                 self.require_present(store)
                 # Held first, so that no other version's purge takes a file that has been seen.
-                if store is not self._stores and not await store.hold_again(claim):
+                if store.id != ORIGIN and not await store.hold_again(claim):
                     return False
-                copies = await sound_copies(store, files, () if store is self._stores else suspects)
+                copies = await sound_copies(store, files, () if store.id == ORIGIN else suspects)
                 if len(copies) < len(files):
                     return False
-                if store is not self._stores:
+                if store.id != ORIGIN:
                     await store.mend_claim(claim)
                 is_hashed &= all(mirroring.is_hashed(store, copy) for copy in copies.values())
                 return True
             except (Gone, WeightlineError) as error:
                 is_hashed = False
                 problems.append(str(error))
-                return store.id in known.whole_in or (store is self._stores and not known.bytes)
+                return store.id in known.whole_in or (store.id == ORIGIN and not known.bytes)
 
         stores = self.stores_for(claim)
         whole = tuple(s.id for s, has in zip(stores, await in_parallel(is_whole, stores), strict=True) if has)
@@ -192,6 +192,8 @@ class Upkeep:
         is_hashed |= (
             len(whole) == len(stores) and not problems and any(s.bucket.checks_itself for s in stores)
         )
+        if stores[0] is not self._stores.origin:
+            refuse_after_promotion()
         problem = "" if len(whole) == len(stores) else known.problem or next(iter(problems), "")
         return await self._record(
             Stored(name, claim.manifest.bytes, only_in, whole, is_hashed, problem=problem)
@@ -353,7 +355,7 @@ class Upkeep:
         """The origin's mark shows that no other cluster needs the files. It alone would not be enough."""
         claim, known = await self.claim_of(name), self._catalog.state.stored.get(name)
         cleared, problem = set(known.cleared_in if known else ()), ""
-        if is_decided := self.is_purged(name) and (cleared or await self._stores.is_purged(name)):
+        if is_decided := self.is_purged(name) and (cleared or await self._stores.origin.is_purged(name)):
             cleared.add(ORIGIN)  # It may lose its mark before a mirror is back.
         for mirror in (
             each for each in self._stores.mirrors if is_decided and (again or each.id not in cleared)
@@ -413,7 +415,7 @@ class Upkeep:
 
     def stores_for(self, claim: Claim) -> list[Origin]:
         return [
-            self._stores,
+            self._stores.origin,
             *(each for each in self._stores.mirrors if each.record.admits(claim.terms.only_in)),
         ]
 
@@ -422,8 +424,8 @@ class Upkeep:
         manifest = all_stored(claim.manifest, claim.delta)
         uses = await self._file_users.of(hashes := {file.sha256 for file in manifest.files})
         needed = {file.sha256 for version, file in uses if version != manifest.version}
-        if self._core.names.are_shared and store is not self._stores:
-            needed |= await self._stores.needed_among(hashes - needed)
+        if self._core.names.are_shared and store.id != ORIGIN:
+            needed |= await self._stores.origin.needed_among(hashes - needed)
         with self._deleting():
             await store.clear(manifest, needed)
 

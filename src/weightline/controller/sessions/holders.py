@@ -11,7 +11,7 @@ from weightline.catalog.archive import with_files
 from weightline.catalog.catalog import Catalog
 from weightline.controller.sessions.file_users import FileUsers
 from weightline.controller.sessions.other_versions import OtherVersions
-from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.policy.keepers import keeper_rank
 from weightline.policy.scheduler.machines import stays
 from weightline.policy.sites.membership import own_site
@@ -59,16 +59,16 @@ class Holders:
         catalog: Catalog,
         telemetry: Telemetry,
         ask: Callable[[str, Query], Awaitable[Answer]],
-        origin: Origin,
+        stores: Stores,
         uses_elsewhere: Callable[[frozenset[str], tuple[FileEntry, ...]], Awaitable[list[FileUses]]],
         repeat_purge: Callable[[str], Awaitable[bool]],
     ) -> None:
         self._catalog = catalog
         self._telemetry = telemetry
         self._ask = ask
-        self._origin = origin
+        self._stores = stores
         self._file_users = FileUsers(catalog)
-        self.other_versions = OtherVersions(catalog, origin)
+        self.other_versions = OtherVersions(catalog, stores)
         self.uses_elsewhere, self.repeat_purge = uses_elsewhere, repeat_purge
 
     async def answer(
@@ -105,7 +105,9 @@ class Holders:
     async def only_at_origin(self, name: str) -> Version | None:
         """A version that the catalog lacks may be a lost cluster's, whose backup is yet to be restored."""
         sites = self._catalog.state.sites
-        if not is_guest(sites) and (record := await self._origin.record_of(version := version_of(name))):
+        if not is_guest(sites) and (
+            record := await self._stores.origin.record_of(version := version_of(name))
+        ):
             claim, purged = record
             saved = Version(version, claim.manifest, claim.gpus, 0.0, retired=purged, purged=purged)
             barred = not may_hold(own_site(sites), claim.terms)
@@ -144,7 +146,8 @@ class Holders:
         versions = self._catalog.state.versions
         if (name := version_of(held.name)) not in versions:
             return [
-                manifest for manifest, _ in await self._origin.claims_beyond(set(versions), having=hashes)
+                manifest
+                for manifest, _ in await self._stores.origin.claims_beyond(set(versions), having=hashes)
             ]
         return await self.other_versions.beside(name) if held.purged else []
 

@@ -8,7 +8,7 @@ from weightline.catalog.archive import with_files
 from weightline.catalog.catalog import Catalog
 from weightline.common.waiting import within
 from weightline.controller import notes
-from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.policy.state import Transition
 from weightline.records.base import Data
 from weightline.records.manifests import Manifest
@@ -35,9 +35,9 @@ class OtherVersions:
     A site among others makes none, and asks the other sites instead.
     """
 
-    def __init__(self, catalog: Catalog, origin: Origin) -> None:
+    def __init__(self, catalog: Catalog, stores: Stores) -> None:
         self._catalog = catalog
-        self._origin = origin
+        self._stores = stores
         self._latest = self._recalled = Listing()
         self._unlisted: set[str] = set()
         """The versions that have been purged since the latest listing began."""
@@ -106,7 +106,7 @@ class OtherVersions:
                 new = [await with_files(catalog, state.versions[name]) for name in purged]
                 having = {file.sha256 for version in new for file in version.manifest.files}
             holding = purged.union(state.current)
-            claims = await self._origin.claims_beyond(state.versions, False, False, having, holding)
+            claims = await self._stores.origin.claims_beyond(state.versions, False, False, having, holding)
         except Exception as error:  # Nothing that the origin answers may stop the controller.
             return str(error) or repr(error)
         kept = (

@@ -2,12 +2,12 @@
 
 import asyncio
 from array import array
-from functools import cache, partial
+from functools import cache
 
 from weightline.controller.sessions.holders import FileUses, Holders
 from weightline.origin import layout
 from weightline.origin.register import SHELVES, Shelf, shelf_of
-from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.policy.sites.quorum import bench_of, is_majority, seat_of
 from weightline.records.catalog import STILL_RECOVERING
@@ -25,12 +25,12 @@ USES = Call("file_uses", frozenset[str], FileUses)
 class SharedFiles:
     """Each site answers for itself. For one that is away, its claims at the origin do."""
 
-    def __init__(self, sites: Sites, holders: Holders, origin: Origin) -> None:
+    def __init__(self, sites: Sites, holders: Holders, stores: Stores) -> None:
         self._sites = sites
         self._catalog = sites.home.catalog
         self._holders = holders
-        self._origin = origin
-        self._shelves = cache(partial(Shelf, origin.bucket))
+        self._stores = stores
+        self._shelves = cache(Shelf)
         self._asking = SharedCalls(self._ask)
         self._claimed: dict[str, array[int]] = {}
         """Eight bytes for each file of the claims that have been read, since a collision only spares one."""
@@ -72,10 +72,16 @@ class SharedFiles:
         return frozenset(sha256 for sha256 in hashes if hash(sha256) not in free)
 
     async def _read_claims(self, settled: set[str], among: set[str] | None) -> None:
-        for each in await self._origin.saved_beyond(settled | self._claimed.keys(), False, among=among):
+        for each in await self._stores.origin.saved_beyond(
+            settled | self._claimed.keys(), False, among=among
+        ):
             manifest = each.claim.manifest
             # A version that has lost its hold and a file looks purged too.
-            files = () if each.purged and await self._origin.is_purged(manifest.version) else manifest.files
+            files = (
+                ()
+                if each.purged and await self._stores.origin.is_purged(manifest.version)
+                else manifest.files
+            )
             self._claimed[manifest.version] = array("q", (hash(file.sha256) for file in files))
 
     async def _are_all_names(self, names: set[str]) -> bool:
@@ -85,7 +91,10 @@ class SharedFiles:
             by_shelf[shelf_of(name)].append(name)
         fleet = self._sites.me.fleet if self._sites.me else ""
         return all(
-            await in_parallel(lambda at: self._shelves(fleet, at).has_only(by_shelf[at]), range(SHELVES))
+            await in_parallel(
+                lambda at: self._shelves(self._stores.origin.bucket, fleet, at).has_only(by_shelf[at]),
+                range(SHELVES),
+            )
         )
 
     async def _answer(self, sender: Site, hashes: frozenset[str]) -> FileUses:

@@ -11,7 +11,7 @@ from blake3 import blake3
 
 from weightline.common.chunks import HASH_BYTES, Buffer, digest_of, hash_chunks
 from weightline.origin.layout import Claim
-from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.publish.deltas.coding import Workers
 from weightline.records.manifests import FileEntry
@@ -34,12 +34,12 @@ class BaseUnreadable(Exception):
 class Base:
     """A chunk of one of its files is named by its `Span`."""
 
-    def __init__(self, origin: Origin, claim: Claim, folder: str | None, workers: Workers) -> None:
+    def __init__(self, stores: Stores, claim: Claim, folder: str | None, workers: Workers) -> None:
         self.name = claim.manifest.version
         self.files = claim.manifest.distinct_files()
-        self._origin, self._folder, self._workers = origin, folder, workers
+        self._stores, self._folder, self._workers = stores, folder, workers
         self._chunk_lists: dict[str, memoryview] = {}
-        self._chunk_list = SharedCalls(origin.chunk_list)
+        self._chunk_list = SharedCalls(stores.chunk_list)
         self._paths: dict[str, str] = {}
         """By digest, the files in the folder that have not been found wrong."""
         for digest, file in self.files.items() if folder else ():
@@ -154,7 +154,7 @@ class Base:
 
         async def fetch_run(run: list[Span]) -> None:
             file, start, length = self.files[run[0].digest], run[0].offset, sum(each.length for each in run)
-            pieces = [piece async for piece in self._origin.read(file, start, length, at_once=True)]
+            pieces = [piece async for piece in self._stores.read(file, start, length, at_once=True)]
             data = memoryview(pieces[0] if len(pieces) == 1 else b"".join(pieces))
             fetched.update((chunk, data[chunk.offset - start :][: chunk.length]) for chunk in run)
 

@@ -13,7 +13,7 @@ from functools import partial
 from weightline.common.chunks import MIN_CHUNK_BYTES, Buffer, chunk_bytes_for, digest_of, hash_chunks
 from weightline.common.threads import in_thread
 from weightline.origin.layout import Claim
-from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.publish.deltas.base import Base, BaseUnreadable
 from weightline.publish.deltas.coding import DeltaFile, DeltaSource, Workers
@@ -49,9 +49,9 @@ class _TooDifferent(Exception):
 _NO_DELTA = (_TooDifferent, BaseUnreadable, FailedTrial, OSError)
 
 
-async def open_deltas(source: Source, origin: Origin, base: BaseOption, parts: Parts) -> "Deltas | None":
-    if claim := await origin.claim_of(base.version):
-        return Deltas(source, origin, claim, base, parts)
+async def open_deltas(source: Source, stores: Stores, base: BaseOption, parts: Parts) -> "Deltas | None":
+    if claim := await stores.origin.claim_of(base.version):
+        return Deltas(source, stores, claim, base, parts)
     log.warning("No delta is saved, since the origin has no sound record of %s.", base.version)
     return None
 
@@ -59,9 +59,9 @@ async def open_deltas(source: Source, origin: Origin, base: BaseOption, parts: P
 class Deltas:
     """The `Companion` of one attempt at one version's files."""
 
-    def __init__(self, source: Source, origin: Origin, base: Claim, option: BaseOption, parts: Parts) -> None:
-        self._source, self._origin, self._workers = source, origin, Workers()
-        self._base = Base(origin, base, option.folder, self._workers)
+    def __init__(self, source: Source, stores: Stores, base: Claim, option: BaseOption, parts: Parts) -> None:
+        self._source, self._stores, self._workers = source, stores, Workers()
+        self._base = Base(stores, base, option.folder, self._workers)
         self._repair = option.repair
         self._slots = asyncio.Semaphore(self._workers.count + _SPARE_PARTS)
         self._matcher = asyncio.create_task(self._survey(base, parts))
@@ -132,7 +132,7 @@ class Deltas:
     async def _store(self) -> None:
         deltas, self._unstored = self._unstored, {}
         source = DeltaSource(deltas.values())
-        storing = Storing(source, self._origin, lambda *_: None, in_place=False, repair=self._repair)
+        storing = Storing(source, self._stores, lambda *_: None, in_place=False, repair=self._repair)
         try:
             entries = await storing.store(await source.files())
         except BaseException:

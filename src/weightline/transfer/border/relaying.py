@@ -119,10 +119,10 @@ def _pieces_in(
 
 async def _read(context: TransferContext, file: FileEntry, index: int) -> bytes:
     if index == CHUNK_LIST:
-        return await context.origin.chunk_list(file)
+        return await context.stores.chunk_list(file)
     offset = index * file.chunk_bytes
     length = min(file.chunk_bytes, file.bytes - offset)
-    return b"".join([buffer async for buffer in context.origin.read(file, offset, length, True)])
+    return b"".join([buffer async for buffer in context.stores.read(file, offset, length, True)])
 
 
 def _pass_on(context: TransferContext, outer: Stream, frame: Frame | None, from_rack: str | None) -> None:
