@@ -41,6 +41,11 @@ def web_programs() -> Path:
     return unpacked("web", "nginx libnss3-tools") / "usr"
 
 
+def resolving_nginx_program() -> Path:
+    """Debian's is too old to follow SRV records."""
+    return install_once("nginx >=1.27.3", "nginx").parents[1] / "sbin/nginx"
+
+
 def traefik_program() -> Path:
     return install_once("traefik >=3.7,<4", "traefik")
 
@@ -70,6 +75,7 @@ def main() -> None:
         "ORAS": oras_program,
         "Prometheus": prometheus_programs,
         "nginx and certutil": web_programs,
+        "a recent nginx": resolving_nginx_program,
         "Traefik": traefik_program,
         "HAProxy": haproxy_folder,
         "llama.cpp": llama_program,

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct
+from yarl import URL
 
 from weightline.common.toml_file import TomlFile
 from weightline.records.limits import MAX_REPLICAS
@@ -39,11 +40,20 @@ class Scaling(_Settings, frozen=True):
     deployments: dict[str, Rule] = {}
 
 
+def _is_url(text: str) -> bool:
+    """A password that spills out of its place would be logged, or sent to another host."""
+    try:
+        url = URL(text)
+    except ValueError:
+        return False
+    return url.scheme in ("http", "https") and bool(url.host) and "@" not in str(url.relative())
+
+
 def read_scaling(path: Path) -> Scaling:
     file = TomlFile(path, "scaling file")
     settings = file.convert([], _Settings)
-    if settings.prometheus is not None and not settings.prometheus.startswith(("http://", "https://")):
-        raise file.mistake(["prometheus"], "write it like http://HOST:9090")
+    if settings.prometheus is not None and not _is_url(settings.prometheus):
+        raise file.mistake(["prometheus"], "write it like http://HOST:9090, and percent-encode any password")
     rules = {}
     for name in settings.deployments:
         keys = ["deployments", name]

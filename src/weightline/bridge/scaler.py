@@ -9,7 +9,7 @@ import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -25,13 +25,17 @@ from weightline.records.views import DeploymentView
 
 QUERY_S = 5.0
 CALLS_AT_ONCE = 8
+SCRAPES = 'count_values by (deployment) ("up", max by (deployment, instance) (up{deployment!=""}))'
+"""How many of each deployment's replicas answered their last scrape, and how many did not."""
+_NOTE = "PromQL info"
+"""Before release 2.54, such notes on a whole answer are among its warnings."""
 
 log = logging.getLogger(__name__)
 
 
 class _Series(msgspec.Struct):
     metric: dict[str, str]
-    value: tuple[float, str]
+    value: float
 
 
 @dataclass
@@ -64,6 +68,8 @@ class Scaler:
         self._queries, self._writes = asyncio.Semaphore(CALLS_AT_ONCE), asyncio.Semaphore(CALLS_AT_ONCE)
         self._is_silent = False
         """Whether a query of this round has timed out. The rest are then not asked, so that it ends."""
+        self._targeted: set[str] = set()
+        """The deployments that have been among its targets. The others' demand is measured elsewhere."""
         self._complaints: set[str] = set()
         self._told: set[str] = set()
 
@@ -92,15 +98,24 @@ class Scaler:
             else:
                 self._complaints.add(f"{name} has a rule, but the token sees no such deployment")
         self._is_silent = False
-        await asyncio.gather(*(self._apply_query(query, group) for query, group in by_query.items()))
+        scraped = asyncio.create_task(self._fully_scraped(listed if any(by_query) else {}))
+        await asyncio.gather(scraped, *(self._apply_query(*each, scraped) for each in by_query.items()))
 
-    async def _apply_query(self, query: str | None, deployments: list[DeploymentView]) -> None:
+    async def _apply_query(
+        self, query: str | None, deployments: list[DeploymentView], scraped: Awaitable[set[str]]
+    ) -> None:
         async with self._queries:
-            demands = await self._ask(query) if query and not self._is_silent else {}
+            result = await self._ask(query) if query else None
+        demands = defaultdict[str | None, list[float]](list)
+        for series in result or ():
+            demands[series.metric.get("deployment")].append(series.value)
         changes = []
         for deployment in deployments:
             rule = self._scaling.deployments[name := deployment.name]
-            needed = self._needed(deployment, rule, demands.get(name, demands.get(None, math.nan)))
+            needed = self._needed(deployment, rule, sum([*demands[name], *demands[None]] or [math.nan]))
+            if query and needed is not None and needed < deployment.replicas and name not in await scraped:
+                self._complaints.add(f"Prometheus may miss replicas of {name}, so its count does not fall")
+                needed = None
             count = self._calms[name].count(deployment, needed, rule.calm_s, time.monotonic())
             if deployment.reason and not deployment.serving:
                 self._complaints.add(f"no replica of {name} serves: {deployment.reason.message}")
@@ -127,27 +142,42 @@ class Scaler:
             self._complaints.add(f"the query of {deployment.name} gives no number, so its count stays")
         return None
 
-    async def _ask(self, query: str) -> dict[str | None, float]:
-        """The sums of the query's series, by their label `deployment`. It is empty if anything went wrong."""
+    async def _fully_scraped(self, listed: dict[str, DeploymentView]) -> set[str]:
+        """Prometheus leaves a replica that it cannot scrape out of a sum, and gives no warning."""
+        if not listed or (result := await self._ask(SCRAPES)) is None:
+            return set()
+        up, down = (
+            {
+                each.metric.get("deployment", ""): each.value
+                for each in result
+                if each.metric.get("up") == state
+            }
+            for state in "10"
+        )
+        self._targeted = listed.keys() & {*self._targeted, *up, *down}
+        missed = {name for name in self._targeted if name in down or up.get(name, 0) < listed[name].serving}
+        return listed.keys() - missed
+
+    async def _ask(self, query: str) -> list[_Series] | None:
+        """None if anything went wrong."""
+        if self._is_silent:
+            return None
         url = f"{self._scaling.prometheus}".rstrip("/") + "/api/v1/query"
-        demands: dict[str | None, float] = {}
         try:
             async with self._http.get(url, params={"query": query}) as response:
                 reply = msgspec.json.decode(await response.read())
-            if reply["status"] != "success" or reply.get("warnings"):
-                raise ValueError(reply.get("error") or reply["warnings"])
+            if reply["status"] != "success":
+                raise ValueError(reply["error"])
+            if warnings := [each for each in reply.get("warnings") or () if not f"{each}".startswith(_NOTE)]:
+                raise ValueError(warnings)
             result = reply["data"]["result"]
-            is_scalar = reply["data"]["resultType"] == "scalar"
-            for series in msgspec.convert(
-                [{"metric": {}, "value": result}] if is_scalar else result, list[_Series]
-            ):
-                name = series.metric.get("deployment")
-                demands[name] = demands.get(name, 0) + float(series.value[1])
+            if reply["data"]["resultType"] == "scalar":
+                result = [{"metric": {}, "value": result}]
+            return [_Series(dict(each["metric"]), float(each["value"][1])) for each in result]
         except (aiohttp.ClientError, TimeoutError, ValueError, LookupError, TypeError) as error:
             self._is_silent |= isinstance(error, TimeoutError)
             self._complaints.add(f"no usable answer from Prometheus: {type(error).__name__}: {error}")
-            return {}
-        return demands
+            return None
 
 
 async def set_count(client: Client, read: DeploymentView, count: int) -> None:

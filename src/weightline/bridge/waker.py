@@ -28,6 +28,8 @@ from weightline.records.reasons import PASSING, WeightlineError
 
 CONNECT_S = 1.0
 RETRY_S = 0.5
+LINE_BYTES = 1 << 20
+"""The longest URL or header. No stock router passes on a longer one."""
 _OF_ONE_HOP = ("connection", "keep-alive", "transfer-encoding", "expect", "te", "upgrade")
 
 log = logging.getLogger(__name__)
@@ -50,7 +52,14 @@ class Waker:
         """On leaving, it frees its ports for the next bridge, and then finishes the requests that it has."""
         app = web.Application()
         app.router.add_route("*", "/{path:.*}", self._handle)
-        runner = web.AppRunner(app, handler_cancellation=True, auto_decompress=False, access_log=None)
+        runner = web.AppRunner(
+            app,
+            handler_cancellation=True,
+            auto_decompress=False,
+            access_log=None,
+            max_line_size=LINE_BYTES,
+            max_field_size=LINE_BYTES,
+        )
         await runner.setup()
         names = [name for name, rule in self._scaling.deployments.items() if rule.min == 0]
         listeners = {}
@@ -67,6 +76,8 @@ class Waker:
             connector=aiohttp.TCPConnector(limit=0, force_close=True),
             timeout=aiohttp.ClientTimeout(connect=CONNECT_S),
             auto_decompress=False,
+            max_line_size=LINE_BYTES,
+            max_field_size=LINE_BYTES,
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept", "Accept-Encoding", "Content-Type", "User-Agent"),
         ) as self._http:

@@ -4,6 +4,7 @@ import asyncio
 import json
 from pathlib import Path
 
+import pytest
 from dns import asyncquery, message, rcode
 
 from tests.support.bridge.scripted import directory_of, until
@@ -74,3 +75,18 @@ def test_a_path_that_two_deployments_could_mean_reaches_neither():
     reached = {name: http["services"][http["routers"][name]["service"]] for name in names}
     assert [name for name in names if not reached[name]["loadBalancer"]["servers"]] == ["search/v1"]
     assert http["services"]["search/v1"]["loadBalancer"]["servers"]
+
+
+@pytest.mark.parametrize(("host", "most"), [("10.0.0.1", 1800), ("[2001:db8::1]", 1100)])
+async def test_one_answer_holds_as_many_replicas_as_the_guide_says(host: str, most: int):
+    directory, port = directory_of({"chat": [f"{host}:{50_000 + n}" for n in range(most)]}), free_port()
+    async with NameServer(directory).listening("127.0.0.1", port):
+        query = message.make_query("_chat._tcp.weightline", "SRV")
+        answer, _ = await asyncquery.udp_with_fallback(query, "127.0.0.1", 60, port)
+    assert len(answer.answer[0]) == most
+
+
+async def test_an_answer_comes_from_the_address_that_was_asked():
+    async with NameServer(directory_of({})).listening("0.0.0.0", port := free_port()):
+        answer = await asyncquery.udp(message.make_query("_a._tcp.weightline", "SRV"), "127.0.0.2", 20, port)
+    assert answer.rcode() == rcode.NXDOMAIN

@@ -1,7 +1,8 @@
 """The count follows what Prometheus says, and stays if that is no number."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from itertools import chain, repeat
 
 import pytest
 from aiohttp import test_utils, web
@@ -18,17 +19,30 @@ def vector(*series: tuple[str | None, str], **more: object) -> dict:
     return {"status": "success", "data": {"resultType": "vector", "result": result}} | more
 
 
+def scraped(up: int, down: int) -> dict:
+    counts = {"1": up, "0": down}
+    result = [
+        {"metric": {"deployment": "chat", "up": k}, "value": [1, str(n)]} for k, n in counts.items() if n
+    ]
+    return {"status": "success", "data": {"resultType": "vector", "result": result}}
+
+
+NOTHING = vector()
+
+
 async def run(
     client: ScriptedClient,
     reply: object,
     bridges: int = 1,
     is_in_use: Callable[[str], bool] = lambda _: False,
     least: int = 0,
+    scrapes: Sequence[object] = (NOTHING,),
 ) -> None:
     """Lets each bridge evaluate for several calm periods."""
+    in_turn = chain(scrapes, repeat(scrapes[-1]))
 
-    async def answer(_: web.BaseRequest) -> web.Response:
-        return web.json_response(reply)
+    async def answer(request: web.BaseRequest) -> web.Response:
+        return web.json_response(reply if request.query["query"] == "q" else next(in_turn))
 
     async with test_utils.RawTestServer(answer) as server:
         rules = dict.fromkeys(client.held, Rule(max=9, min=least, query="q", target=0.1, calm_s=0.02))
@@ -84,3 +98,32 @@ async def test_the_log_says_once_why_a_deployment_does_not_serve(caplog: pytest.
     reason = Reason(Code.SERVER_EXITED, "there is no such program")
     await run(ScriptedClient(deployment(1, serving=0, reason=reason)), vector())
     assert caplog.messages == ["no replica of chat serves: there is no such program"]
+
+
+@pytest.mark.parametrize(
+    "scrapes",
+    [
+        [scraped(1, 3)],
+        [scraped(0, 4)],
+        [scraped(3, 0)],
+        [scraped(4, 1)],
+        [scraped(4, 0), NOTHING],
+        ["a page"],
+    ],
+)
+async def test_a_count_rises_but_does_not_fall_while_a_replica_is_not_scraped(scrapes: list):
+    await run(client := ScriptedClient(deployment(4)), vector(("chat", "0.1")), scrapes=scrapes)
+    client.reads = 0
+    await run(client, vector(("chat", "0.5")), scrapes=scrapes)
+    assert client.writes == [("chat", 5)]
+
+
+async def test_a_count_falls_once_every_replica_is_scraped():
+    await run(client := ScriptedClient(deployment(4)), vector(("chat", "0.1")), scrapes=[scraped(4, 0)])
+    assert client.writes == [("chat", 1)]
+
+
+async def test_a_series_with_no_deployment_is_added_and_a_note_is_no_warning():
+    reply = vector(("chat", "0.1"), (None, "0.3"), warnings=["PromQL info: metric might not be a counter"])
+    await run(client := ScriptedClient(deployment(2), deployment(2, "other")), reply)
+    assert sorted(client.writes) == [("chat", 4), ("other", 3)]

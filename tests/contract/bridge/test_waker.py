@@ -88,3 +88,17 @@ async def test_a_refusal_and_a_long_wait_are_told(bridge):
     bridge.client.error = WeightlineError(Code.FORBIDDEN, "the token may only read")
     async with bridge.http.get(bridge.chat) as reply:
         assert (reply.status, await reply.text()) == (503, "chat cannot be woken [forbidden]\n")
+
+
+async def test_long_lines_pass_both_ways(bridge):
+    long = "x" * 20_000
+
+    async def echo(request: web.BaseRequest) -> web.Response:
+        return web.Response(text=request.query["q"], headers={"Set-Cookie": request.headers["Cookie"]})
+
+    limits = {"max_line_size": 30_000, "max_field_size": 30_000}
+    await (server := test_utils.RawTestServer(echo)).start_server(**limits)
+    bridge.stack.push_async_callback(server.close)
+    serve(bridge, server.port)
+    async with bridge.http.get(f"{bridge.chat}?q={long}", headers={"Cookie": long}, **limits) as reply:
+        assert (await reply.text(), reply.headers["Set-Cookie"]) == (long, long)

@@ -9,12 +9,17 @@ from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 
 from tests.support.clusters.local import PATIENCE_S, eventually
-from tests.support.downloads import haproxy_folder, prometheus_programs, traefik_program
+from tests.support.downloads import (
+    haproxy_folder,
+    prometheus_programs,
+    resolving_nginx_program,
+    traefik_program,
+)
 from tests.support.paths import REPOSITORY
 from tests.support.publish.stores import free_port, serving
 
 GUIDE = REPOSITORY / "docs/guides/bridge.md"
-PORTS = {"bridge": 7420, "dns": 7453, "traefik": 8000, "haproxy": 8001, "prometheus": 9090}
+PORTS = {"bridge": 7420, "dns": 7453, "traefik": 8000, "haproxy": 8001, "nginx": 8002, "prometheus": 9090}
 
 
 def request(port: int, path: str, body: bytes | None = None) -> tuple[int, bytes]:
@@ -72,12 +77,19 @@ class Edge:
         command = [traefik_program(), "--configFile=settings.yml"]
         return self._serving("traefik", command, self.from_guide("entryPoints"))
 
-    def haproxy(self, more: str = "") -> AbstractContextManager[None]:
+    def haproxy(self, more: str = "", settings: str = "") -> AbstractContextManager[None]:
         libraries = os.pathsep.join(map(str, haproxy_folder().glob("lib/*-linux-gnu")))
         command = [haproxy_folder() / "sbin/haproxy", "-db", "-n", 200, "-f", "settings.yml"]
-        return self._serving(
-            "haproxy", command, self.from_guide("defaults") + more, LD_LIBRARY_PATH=libraries
-        )
+        settings = (settings or self.from_guide("defaults")) + more
+        return self._serving("haproxy", command, settings, LD_LIBRARY_PATH=libraries)
+
+    def nginx(self, name: str = "chat") -> AbstractContextManager[None]:
+        kinds = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+        http = "access_log off;" + "".join(f"{kind}_temp_path {kind};" for kind in kinds)
+        settings = "daemon off; master_process off; user root; pid pid; events {}"
+        settings += f" http {{ {http} {self.from_guide('upstream').replace('chat', name)} }}"
+        command = [resolving_nginx_program(), "-p", ".", "-c", "settings.yml", "-e", "stderr"]
+        return self._serving("nginx", command, settings)
 
     def prometheus(self) -> AbstractContextManager[None]:
         command = [prometheus_programs() / "prometheus", "--config.file=settings.yml"]

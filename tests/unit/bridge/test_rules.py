@@ -85,3 +85,11 @@ def test_the_quick_starts_files_fit_together():
     # The routers' test runs the guide's copy.
     settings = (examples / "traefik.yml").read_text().partition("\n")[2]
     assert settings in (REPOSITORY / "docs/guides/bridge.md").read_text()
+
+
+@pytest.mark.parametrize("password", ["se/cret", "12/secret", "se[cret", "1?secret", "1#secret"])
+def test_a_password_that_is_not_encoded_is_refused_and_not_shown(tmp_path: Path, password: str):
+    (path := tmp_path / "scaling.toml").write_text(f'prometheus = "http://ops:{password}@host:9090"')
+    with pytest.raises(WeightlineError, match="percent-encode") as raised:
+        read_scaling(path)
+    assert password not in str(raised.value)
