@@ -83,7 +83,8 @@ async def leave_witness(bucket: Bucket) -> None:
 
 def just_before(folder: str) -> str:
     """Where to begin a listing. Told to start after a folder's exact name, SeaweedFS skips what is in it."""
-    return folder[:-1]
+    before = folder[:-1]
+    return f"{before}!" if before.endswith("/") else before
 
 
 def is_beyond(key: str, folder: str) -> bool:

@@ -10,6 +10,7 @@ from tests.support.origin.seaweed import s3_server
 from tests.support.origin.stand_in import noise, origin_in_loop
 from weightline.common.config import OriginAccess
 from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.listing import whole_sizes
 
 MIB = 1024 * 1024
 
@@ -58,6 +59,13 @@ async def test_a_listing_has_one_folder_and_loses_what_is_deleted(bucket):
     assert list((await bucket.sizes("v1/a")).items()) == [("v1/a/1", 1), ("v1/a/2", 2)]
     await bucket.delete("v1/a/1")
     assert await bucket.sizes("v1/a") == {"v1/a/2": 2}
+
+
+@pytest.mark.parametrize("folder", ["v1/a/0", "v1/a/10", "v1/b"])
+async def test_a_whole_listing_has_a_folder_however_short_its_name_is(bucket, folder):
+    for key in ("v1/a/0/x", "v1/a/10/x", "v1/b/x", "v1/c/x"):
+        await bucket.put(key, b"1")
+    assert await whole_sizes(bucket, folder) == {f"{folder}/x": 1}
 
 
 async def test_of_two_creations_the_first_stays(bucket):
