@@ -14,6 +14,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from weightline.common.waiting import CALL_ENDS_AT
 from weightline.controller.api import (
     access,
     attachments,
@@ -339,6 +340,7 @@ class _Front:
                         arguments["backlog"] = backlog
                     if route.lane in _UNTIMED:
                         deadline.reschedule(None)
+                    CALL_ENDS_AT.set(deadline.when() or 0.0)
                     with (
                         unsure_after_restore(self._api, request.headers)
                         if "key" in route.takes
