@@ -7,21 +7,23 @@ from typing import Protocol
 
 from weightline.common.waiting import within
 from weightline.etcd.lasting import Lasting
+from weightline.policy.sites.quorum import bench_of, is_majority, seat_of
 from weightline.policy.sites.rulings import TRUSTED, RulingIndex
 from weightline.policy.state import Transition
 from weightline.records.base import Data
 from weightline.records.commands import HearRulings, SetTeam
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import MOST_RULINGS, Fact, Ruling
 from weightline.records.sites import Site
 from weightline.records.teams import Team
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
-from weightline.sites.peers import ask_each, nearest_trusted, shares_names
+from weightline.sites.guest_tokens import Dated, GuestTokens
+from weightline.sites.peers import ask_each, listed, nearest_trusted, shares_names
 
 EVERY_S = 3.0
 ANSWER_S = 30.0
-FIRST_WAIT_S = 1.5
+FIRST_WAIT_S, MOST_WAIT_S = 1.5, 4.0
 
 
 class Checksums(Data):
@@ -33,6 +35,8 @@ class Checksums(Data):
 class Missed(Data):
     rulings: list[Ruling]
     facts: list[Fact] = []
+    revoked_all: Dated = ()
+    """For a guest."""
 
 
 class Ruled(Data):
@@ -68,6 +72,7 @@ class Hearsay:
         self._sites = sites
         self._home = sites.home
         self._index = RulingIndex()
+        self.guest_tokens = GuestTokens(sites)
         self._due: dict[str, None] = {}
         self._linked = asyncio.Event()
         self._caught_up_in: int | None = None
@@ -78,6 +83,7 @@ class Hearsay:
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         self._index.follow(self._home.catalog.state, transitions)
+        self.guest_tokens.catalog_changed(transitions)
 
     def notices(self) -> list[str]:
         if not (names := sorted(self._index.contested.difference(self._home.catalog.state.rulings))):
@@ -118,6 +124,28 @@ class Hearsay:
             async with asyncio.timeout(FIRST_WAIT_S):
                 await asyncio.gather(*map(self.compare, self._peers()))
 
+    async def hear_most(self, subject: str) -> None:
+        """Compares with a majority of the trusted sites, one of which has voted on each save, or raises."""
+        if not shares_names(self._sites):
+            return
+        known, silent = self._home.known, set(nearest_trusted(self._sites))
+        comparing = {asyncio.create_task(self.compare(peer)): peer for peer in self._peers()}
+        try:
+            while not is_majority(bench_of(known), {seat_of(known[each]) for each in known.keys() - silent}):
+                done = (
+                    comparing
+                    and (await asyncio.wait(comparing, timeout=MOST_WAIT_S, return_when="FIRST_COMPLETED"))[0]
+                )
+                if not done:
+                    message = (
+                        f"most trusted sites must answer for {subject}, and {listed(silent)} cannot be asked"
+                    )
+                    raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "no_majority")
+                silent -= {peer for task in done if (peer := comparing.pop(task)) and task.result()}
+        finally:
+            for task in comparing:
+                task.cancel()
+
     async def hear_surely(self) -> bool:
         """Like `hear_all`, but it waits. False if a comparison fails, or if this site is cut off."""
         if peers := self._peers():
@@ -131,8 +159,8 @@ class Hearsay:
         """
         told, _ = await ask_each(self._sites, self._peers(), RULED, Checksums(self._index.sums()), timeout_s)
         lists = await self._lists(but={each.cluster for each in told.values()})
-        listed = (ruling for _, ruling in ruled_by_others(self._sites, lists.values()))
-        return [*listed, *(ruling for each in told.values() for ruling in each.rulings)]
+        stored = (ruling for _, ruling in ruled_by_others(self._sites, lists.values()))
+        return [*stored, *(ruling for each in told.values() for ruling in each.rulings)]
 
     async def _all_unlike(self, theirs: Checksums) -> Ruled:
         await self._home.catalog.barrier()
@@ -182,6 +210,7 @@ class Hearsay:
                 self._caught_up_in = generation
                 # A token must not work here before all teams are known.
                 await self.record(*sorted(asking.result().facts, key=lambda fact: type(fact) is not Team))
+                await self.guest_tokens.obey(asking.result().revoked_all)
                 return True
         except WeightlineError:
             pass
@@ -203,5 +232,7 @@ class Hearsay:
     async def _answer(self, sender: Site, theirs: Checksums) -> Missed:
         if sender.guest:
             teams = filter(None, map(self._home.catalog.state.teams.get, sorted(theirs.claimants)))
-            return Missed(self._index.unlike(theirs.sums, sender.name), list(teams))
+            return Missed(
+                self._index.unlike(theirs.sums, sender.name), list(teams), self.guest_tokens.revoked_all
+            )
         return Missed(self._index.unlike(theirs.sums, TRUSTED), self._index.facts_unlike(theirs.sums))

@@ -75,7 +75,7 @@ async def revoke_token(api: Api, name: str, key: str | None) -> TokenView:
 
 @routes("DELETE /v1/tokens", "admin", Lane.WRITE)
 async def revoke_all_tokens(api: Api, key: str | None) -> RevokedTokens:
-    """Revoke every named token at once, and void this site's invitations. It is for after a theft."""
+    """After a theft, revoke every named token, in guests too, and void this site's invitations."""
     await api.catch_up()
     await api.core.names.hear_all()
     revoked, unheard = await _revoke(api, EVERY_TOKEN, key)
@@ -95,8 +95,12 @@ async def _revoke(api: Api, principal: str, key: str | None) -> tuple[list[Named
     await api.catch_up()
     await api.core.submit(RevokeToken(principal, _scope(api), api.core.catalog.cluster), key)
     revoked = [t for t in api.state.tokens.values() if t.revoked and principal in (t.principal, EVERY_TOKEN)]
-    unheard, _ = await asyncio.gather(_announce(api, revoked), api.core.recovery.secure())
-    return revoked, unheard
+    unheard, guests, _ = await asyncio.gather(
+        _announce(api, revoked),
+        api.core.names.hearsay.guest_tokens.announce() if principal == EVERY_TOKEN else asyncio.sleep(0, ()),
+        api.core.recovery.secure(),
+    )
+    return revoked, tuple(sorted((*unheard, *guests)))
 
 
 async def _announce(api: Api, tokens: list[NamedToken]) -> tuple[str, ...]:

@@ -11,6 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
+from weightline.controller.api.newest_tags import serve_newest_tags
 from weightline.controller.api.paging import cursor_after
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.policy.sites.places import may_hold
@@ -49,6 +50,7 @@ VIEWS = Call("version_views", ViewsWanted, Page[VersionView], from_guests=True)
 
 
 def serve_lists(api: Api) -> None:
+    serve_newest_tags(api)
     api.core.sites.serve(NAMES, partial(_names_for, api))
     api.core.sites.serve(VIEWS, partial(_views_for, api))
 

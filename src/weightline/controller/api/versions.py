@@ -16,6 +16,7 @@ from weightline.common.waiting import within
 from weightline.controller import purging
 from weightline.controller.api.context import Api
 from weightline.controller.api.filters import with_notice
+from weightline.controller.api.newest_tags import newest_tag
 from weightline.controller.api.paging import PageQuery
 from weightline.controller.api.refusals import final_under, use_up
 from weightline.controller.api.routes import Lane, Routes
@@ -31,7 +32,6 @@ from weightline.controller.api.version_lists import page_of_versions
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.controller.leader.audit import SAVE_WAITS_S
 from weightline.origin.store import name_taken, require_same_terms
-from weightline.policy.retention import places_of_tags
 from weightline.policy.sites.places import not_allowed
 from weightline.protocol.messages import VerifyCopies
 from weightline.records import views
@@ -39,7 +39,7 @@ from weightline.records.commands import WarmVersion
 from weightline.records.headers import TERMS_HEADER
 from weightline.records.machines import Machine
 from weightline.records.manifests import check_files, check_folders
-from weightline.records.names import check_model, copy_name, shown
+from weightline.records.names import copy_name, shown
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import StartSpec
 from weightline.records.views import CopyView, Page, VersionView
@@ -120,22 +120,12 @@ class LatestQuery(views.Body):
     """Whether the URL has a NAME with no tag, and means its newest tag that is not retired."""
 
 
-async def _latest_of(api: Api, model: str) -> str:
-    check_model(model)
-    api.require_all_versions()
-    for _, name in sorted(places_of_tags(api.state, model), reverse=True):
-        await api.core.names.make_known([name])
-        if (found := api.state.versions.get(name)) and not found.retired:
-            return name
-    raise WeightlineError(Code.UNKNOWN_VERSION, f"{model} has no tag that is not retired")
-
-
 @routes(f"GET {_VERSION}", "read", Lane.READ, also=("publish",))
 async def get_version(api: Api, version: str, query: LatestQuery, request: web.Request) -> VersionView:
     """Read a version's manifest."""
     await api.catch_up()
     if query.latest:
-        version = await _latest_of(api, version)
+        version = await newest_tag(api, version)
     if views.PUBLISHING_HEADER in request.headers:
         api.core.recovery.refuse_in_drill("save a version")
         api.core.names.refuse_in_guest("save a version")
