@@ -86,7 +86,7 @@ class StripeMachine:
         self._actions: deque[events.Action] = deque()
         self._advanced_at = self._paused_until = -math.inf
         self._has_part_of_piece = False
-        self._origin_wrongs, self._first_wrong_at = 0, math.inf
+        self._origin_wrongs, self._first_wrong_at, self._lacked_bytes = 0, math.inf, 0
         self._source_lag, self._disk_lag = Lag(), Lag()
         self._lagging: Choice = None
         """The source that `_source_lag` is about.
@@ -366,6 +366,13 @@ class StripeMachine:
         """Bytes can be damaged on the way, and a peer that failed may be back."""
         self._first_wrong_at = self._first_wrong_at if self._origin_wrongs else now
         self._origin_wrongs += 1
+        lacked_bytes, self._lacked_bytes = self._lacked_bytes, sum(self._stripes.lacking_bytes)
+        own_peers = {peer.name for peer in self.router.route.peers + self.router.route.last_resort}
+        if self._lacked_bytes < lacked_bytes and any(
+            each.source in own_peers for each in self._around.stripes
+        ):
+            # A crowded holder feeds the stripes one after another.
+            self._first_wrong_at = now
         has_waited = now >= max(self._first_wrong_at, self._advanced_at) + HOLDER_WAIT_S
         if self._origin_wrongs >= ORIGIN_TRIES and (has_waited or not self.router.may_have_holder(now)):
             self._actions.append(events.Fail(reason))

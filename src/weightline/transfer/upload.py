@@ -27,6 +27,7 @@ from weightline.transfer.native import Room
 from weightline.transfer.outlet import Outlet
 from weightline.transfer.requests import MAX_WINDOW_PIECES
 from weightline.transfer.stream import Stream, avoid_bbr
+from weightline.transfer.turns import Turns
 from weightline.transfer.wire import (
     CHUNK_LIST,
     KEEPALIVE_S,
@@ -42,13 +43,12 @@ from weightline.transfer.wire import (
 
 log = logging.getLogger(__name__)
 
-MAX_CONNECTIONS = 96
-"""The most connections served at once.
-
-Each costs a thread and one or two chunks of memory. A plan gives a machine one for each stripe.
-"""
+MAX_SENDERS = 96
+"""So many connections send at once, each with one or two chunks of memory. The others wait their turn."""
+CROWD, MAX_CONNECTIONS = 1024, 3072
+"""Each costs a thread. A machine opens one for each stripe, but in a crowd it gets only one in all."""
 HANDSHAKE_S = 10.0
-IDLE_S = 30.0
+IDLE_S, CROWDED_IDLE_S = 30.0, 1.0
 PIPELINED_S = 0.02
 """A request that comes this soon after a refusal was queued behind it, and has waited long enough."""
 MAX_READ_AHEAD = 2 * MAX_WINDOW_PIECES
@@ -58,6 +58,7 @@ _EXPECTED = Keepalive(reason=Reason(Code.STALLED, "its source is waiting for a d
 _YIELDING = Keepalive(
     reason=Reason(Code.STALLED, "its source is busy with a transfer that a start waits for")
 )
+_IN_LINE = Keepalive(reason=Reason(Code.STALLED, "its source is feeding many machines in turn"))
 
 T = TypeVar("T")
 
@@ -83,6 +84,8 @@ class Uploads:
         """Called from a connection's thread."""
         self.awaited_at = ctypes.c_double()
         """When a piece that some start waits for was last sent."""
+        self._turns = Turns(MAX_SENDERS)
+        self._admitting = threading.Lock()
         self._slots = threading.BoundedSemaphore(MAX_CONNECTIONS)
         self._streams: set[Stream] = set()
         self._accepting: asyncio.Task[None] | None = None
@@ -127,13 +130,23 @@ class Uploads:
                 continue
             await threads.start("upload", partial(self._serve, connection))
 
+    @property
+    def is_crowded(self) -> bool:
+        return len(self._streams) >= CROWD
+
+    def _admit(self, stream: Stream) -> bool:
+        with self._admitting:
+            crowd = tuple(self._streams) if self.is_crowded else ()
+            if is_admitted := all(each.peer.name != stream.peer.name for each in crowd):
+                self._streams.add(stream)
+        return is_admitted
+
     def _serve(self, connection: socket.socket) -> None:
         try:
             with closing(self.context.streams.accept(connection, HANDSHAKE_S)) as stream:
-                self._streams.add(stream)
                 try:
-                    if self._welcomes(stream):
-                        Upload(self, stream).run()
+                    if self._admit(stream) and self._welcomes(stream):
+                        Upload(self, stream, turns=self._turns).run()
                 finally:
                     self._streams.discard(stream)
         except OSError as error:
@@ -145,8 +158,16 @@ class Uploads:
 class Upload:
     """One connection's conversation. It says what may be sent, and its `Outlet` sends the chunks."""
 
-    def __init__(self, uploads: Uploads, stream: Stream, digests: Container[str] | None = None) -> None:
-        """A machine of another site may read only the files with those `digests`."""
+    def __init__(
+        self,
+        uploads: Uploads,
+        stream: Stream,
+        digests: Container[str] | None = None,
+        turns: Turns | None = None,
+    ) -> None:
+        """A machine of another site may read only the files with those `digests`, and needs no turn."""
+        self._turns = turns
+        self._turn: threading.Event | None = None
         self._digests = digests
         self._uploads = uploads
         self._context = uploads.context
@@ -159,12 +180,15 @@ class Upload:
 
     def run(self) -> None:
         with closing(Outlet(self._context, self._stream.outflow)) as self._outlet:
-            self._converse()
+            try:
+                self._converse()
+            finally:
+                self._end_turn()
 
     def _converse(self) -> None:
         while True:
             if not self._ahead:
-                self._take(self._stream.receive_one(MAX_MESSAGE_BYTES))
+                self._take(self._next_frame())
             match self._ahead.popleft():
                 case ChunkRequest() as request:
                     self._serve(request)
@@ -174,6 +198,40 @@ class Upload:
                     return self._check(digest, index)
                 case other:
                     raise ProtocolError(f"unexpected {other!r}")
+
+    def _next_frame(self) -> Frame:
+        """In a crowd, a stripe that is done must leave its machine's one connection to the next."""
+        since = time.monotonic()
+        while time.monotonic() < since + (
+            CROWDED_IDLE_S if self._uploads.is_crowded else self._stream.timeout_s
+        ):
+            if frame := self._stream.receive(MAX_MESSAGE_BYTES, KEEPALIVE_S):
+                return frame
+            self._pass_turn_on()
+        raise TimeoutError("timed out")
+
+    def _await_turn(self, turns: Turns) -> None:
+        self._turn = turns.ask(self._stream.peer.name)
+        while not self._turn.is_set():
+            began_at = time.monotonic()
+            has_come = self._turn.wait(max(self._outlet.quiet_until - began_at, 0))
+            self._outlet.starved_s += time.monotonic() - began_at
+            if not has_come:
+                self._keep_alive(_IN_LINE)
+
+    def _pass_turn_on(self) -> None:
+        if self._turn and self._are_others_waiting:
+            self._outlet.shrink()
+            self._end_turn()
+
+    def _end_turn(self) -> None:
+        if self._turns and self._turn:
+            self._turns.hand_back(self._stream.peer.name, self._turn)
+            self._turn = None
+
+    @property
+    def _are_others_waiting(self) -> bool:
+        return self._turns is not None and self._turns.are_wanted
 
     def _take(self, frame: Frame) -> None:
         message = next_message(frame, self._digests)
@@ -217,12 +275,15 @@ class Upload:
             elif outlet.index == CHUNK_LIST:
                 self._send_chunk_list(file)
                 outlet.index += 1
+            elif self._turns and not self._turn:
+                self._await_turn(self._turns)
             else:
-                # What no start waits for goes a run at a time, since it may have to yield.
+                # It goes a run at a time if it may have to yield, to a start or to those in line.
                 run = max(min(request.longest_run, MAX_RUN_BYTES) // file.entry.chunk_bytes, 1)
-                self._send_chunks(
-                    file, min(end, file.chunk_count, end if outlet.sent_at else outlet.index + run)
-                )
+                first, is_whole = outlet.index, outlet.sent_at and not self._are_others_waiting
+                self._send_chunks(file, min(end, file.chunk_count, end if is_whole else first + run))
+                if outlet.index > first:
+                    self._pass_turn_on()
 
     def _send_chunks(self, file: StoredFile, end: int) -> None:
         if self._reading(file, lambda each: self._outlet.send(each, end)):
@@ -251,6 +312,7 @@ class Upload:
             yielding = not awaited and now < self._uploads.awaited_at.value + KEEPALIVE_S
             if file and file.holds(index) and not yielding:
                 return file
+            self._pass_turn_on()
             if not request.blocking and (now >= outlet.quiet_until or now < self._refused_at + PIPELINED_S):
                 self._refused_at = now
                 return None

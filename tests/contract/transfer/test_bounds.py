@@ -147,7 +147,7 @@ async def test_forty_versions_and_every_connection_stay_within_the_memory(
     with ExitStack() as cleanup:
         cleanup.callback(lambda: child.returncode is None and child.kill())
         assert await child.stdout.readline() == b"serving\n"
-        for _ in range(upload.MAX_CONNECTIONS):
+        for _ in range(upload.MAX_SENDERS):
             stream = holder.transfers.context.streams.connect(busy.peer, 60)
             cleanup.enter_context(closing(stream))
             stream.send([frame_of(Hello("r0")), frame_of(ChunkRequest(model.digest("w"), 0, 8, True, True))])
@@ -160,10 +160,10 @@ async def test_forty_versions_and_every_connection_stay_within_the_memory(
     # one that has just given up its turn may linger.
     ours = max(sum(not name.startswith("tokio") for name in names) for names in threads)
     theirs = max(sum(name.startswith("tokio") for name in names) for names in threads)
-    assert 0 < ours - upload.MAX_CONNECTIONS <= 2 + 3 * pool.MAX_THREADS
+    assert 0 < ours - upload.MAX_SENDERS <= 2 + 3 * pool.MAX_THREADS
     assert theirs <= origin_reader.client_threads() + origin_reader.MAX_READS
     # A connection that waits holds one sealed chunk. A stripe holds at most its share of this file.
-    sending_bytes = upload.MAX_CONNECTIONS * chunks.MAX_CHUNK_BYTES
+    sending_bytes = upload.MAX_SENDERS * chunks.MAX_CHUNK_BYTES
     fetching_bytes = pool.MAX_THREADS * 4 * chunks.MAX_CHUNK_BYTES
     assert peak_bytes < sending_bytes + fetching_bytes + 81e6
     for copy in Path(busy.config.dir).iterdir():
