@@ -1,6 +1,7 @@
 """Finds a machine for a new start, and a better one for a start that waits."""
 
-from collections.abc import Callable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -12,13 +13,14 @@ from weightline.policy.planner.index.masks import Mask, prefer, shun, without
 from weightline.policy.planner.index.rates import NEGLIGIBLE_SHARE
 from weightline.policy.planner.placement import filters
 from weightline.policy.planner.placement.filters import Need
+from weightline.policy.planner.placement.searches import Searches
 from weightline.policy.planner.placement.soonest import Choice, Chooser
 from weightline.policy.planner.placement.spreading import Spreading
 from weightline.policy.planner.placement.yielding import Yielding
 from weightline.records.base import Data
 from weightline.records.names import model_of
 from weightline.records.reasons import Code, Reason
-from weightline.records.starts import Start, StartSpec, State
+from weightline.records.starts import Start, State
 
 _COMPILE_S = 60.0
 """What a server is taken to lose by starting with an empty `{cache_dir}`."""
@@ -136,22 +138,22 @@ class Placer:
         margin_s, slow_ones = NEGLIGIBLE_SHARE * index.rates.fetch_s(version), version.slow | fleet.slow_disks
         awaited = [f for f in version.fetches.values() if not all(s.spec.machine for s in f.waiting.values())]
         awaited.sort(key=lambda fetch: (not slow_ones & fetch.host.bit, -fetch.remaining_s(now)))
-        settled: list[tuple[StartSpec, str | None]] = []
+        for_slow, for_others, for_room = Searches(), Searches(), defaultdict[RoomKind, Searches](Searches)
         unready = without(fleet.unready(version) & version.incoming, _begun(version))
         lacking_room = unready | self._roomless(version, now)
         # The origin may be away for them too.
         untried = sum([f.host.bit for f in version.fetches.values() if f.is_untried_relief])
         for fetch in awaited:
             if fetch.roomless:
-                yield from self._to_ready_room(fetch, need_of, now)
+                yield from self._to_ready_room(fetch, need_of, for_room, now)
                 continue
             remaining_s, slow = fetch.remaining_s(now), slow_ones & fetch.host.bit
             # Only a start on a slow machine begins again from nothing.
             worse = slow_ones | lacking_room | untried | fetch.host.bit
             within = without(fleet.usable if slow else version.holders | version.incoming, worse)
-            settled_here = settled.copy() if slow else settled
+            searches = for_slow if slow else for_others
             for start in list(fetch.waiting.values()):
-                if (start.spec, start.deployment) in settled_here or start.name not in fetch.waiting:
+                if not searches.allow(start) or start.name not in fetch.waiting:
                     continue
                 if not isinstance(need := need_of(start), Need):
                     continue
@@ -162,35 +164,47 @@ class Placer:
                 if choice and choice.seconds * (1 if slow else 2) + margin_s < remaining_s:
                     why = f"{choice.why}, so it should be ready before {fetch.host.name}"
                     yield start, self.assignment(need, choice._replace(why=why))
-                elif not need.avoided:
-                    settled_here.append((start.spec, start.deployment))
+                else:
+                    searches.failed(start, is_typical=not (need.avoided or slow))
 
     def _roomless(self, version: VersionState, now: float) -> Mask:
         self._left_at = {key: at for key, at in self._left_at.items() if at <= now < at + _SHUN_ROOMLESS_S}
         left = sum([host.bit for other, host in self._left_at if other is version])
         return version.roomless | without(left, version.holders | _begun(version))
 
-    def _to_ready_room(self, fetch: Fetch, need_of: Callable[[Start], Need | Reason], now: float) -> Moves:
+    def _to_ready_room(
+        self,
+        fetch: Fetch,
+        need_of: Callable[[Start], Need | Reason],
+        searches: Mapping[RoomKind, Searches],
+        now: float,
+    ) -> Moves:
         """Moves the starts of a machine that cannot make room to any that is better off."""
         version, fleet = fetch.version, self._fleet
-        avoided = self._roomless(version, now) | version.slow | fleet.slow_disks
         kinds: tuple[RoomKind, ...] = ("ready",)
         if fetch.roomless is Code.ORIGIN_UNAVAILABLE:
             kinds = "shared", "ready"
-        begun = _begun(version)
         for kind in kinds:
-            lacking = without(fleet.unready(version, kind), begun)
+            lacking = None
             for start in list(fetch.waiting.values()):
-                if isinstance(need := need_of(start), Need) and not start.claimed:
-                    self.spreading.count(start, -1)
-                    choice = self.choose(
-                        need._replace(avoided=need.avoided | avoided | lacking), fleet.usable, now
-                    )
-                    self.spreading.count(start, 1)
-                    if choice:
-                        why = f"{choice.why} (moved because {fetch.host.name} cannot make room yet)"
-                        self._left_at[version, fetch.host] = now
-                        yield start, self.assignment(need, choice._replace(why=why))
+                if (
+                    start.claimed
+                    or not searches[kind].allow(start)
+                    or not isinstance(need := need_of(start), Need)
+                ):
+                    continue
+                if lacking is None:
+                    lacking = without(fleet.unready(version, kind), _begun(version))
+                    lacking |= self._roomless(version, now) | version.slow | fleet.slow_disks
+                self.spreading.count(start, -1)
+                choice = self.choose(need._replace(avoided=need.avoided | lacking), fleet.usable, now)
+                self.spreading.count(start, 1)
+                if choice:
+                    why = f"{choice.why} (moved because {fetch.host.name} cannot make room yet)"
+                    self._left_at[version, fetch.host] = now
+                    yield start, self.assignment(need, choice._replace(why=why))
+                else:
+                    searches[kind].failed(start, is_typical=False)
 
 
 def _gpus_on(host: MachineEntry, count: int) -> tuple[int, ...]:
