@@ -147,7 +147,9 @@ class Agent:
         self._servers = Servers(
             config,
             root,
-            LaunchSpecBuilder(config, root, config_file),
+            LaunchSpecBuilder(
+                config, root, config_file, lambda: [each.bucket.access for each in reader.stores.every]
+            ),
             watcher,
             tasks,
             self._emit,

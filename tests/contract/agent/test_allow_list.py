@@ -194,13 +194,14 @@ def test_a_server_that_gives_up_root_reads_its_copy_whatever_the_umask(home):
 
 def test_nothing_looks_into_a_mount_that_may_never_answer(home, monkeypatch):
     lines = ["1 1 8:1 / / rw - ext4 disk rw", f"2 1 0:50 / {home}/etc/dead rw - nfs server:/ rw"]
-    lines += [f"3 1 0:51 / {home}/fuse rw - fuse.sshfs host: rw"]
+    lines += [f"3 1 0:51 / {home}/fuse rw - fuse.sshfs host: rw", f"4 1 0:52 / {home}/fuse2 rw - fuse b rw"]
     looked_at, look = [], os.lstat
     monkeypatch.setattr(mount_table, "mounts", lambda: list(map(mount_table.Mount, lines)))
     monkeypatch.setattr(os, "lstat", lambda path: looked_at.append(str(path)) or look(path))
     named, secrets = [f"{home}/fuse/file", f"{home}/etc/dead/file"], [f"{home}/etc", f"{home}/etc/dead/key"]
+    secrets, expose = [*secrets, f"{home}/fuse2/key"], [f"{home}/fuse"]
     exposure = Exposure(
-        store=f"{home}/disk/store", own=[], secrets=secrets, named=named, expose=[], has_daemon=False
+        store=f"{home}/disk/store", own=[], secrets=secrets, named=named, expose=expose, has_daemon=False
     )
     assert needs.allow_list_for(exposure, {}).shows(f"{home}/fuse/file")
     assert not [path for path in looked_at if "/dead" in path or "/fuse" in path.removeprefix("/dev/fuse")]

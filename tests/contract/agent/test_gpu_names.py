@@ -32,7 +32,7 @@ def machine(tmp_path, monkeypatch):
         ("1,2", "GPU-1abc-def", LISTING, ("2",)),
         ("GPU-1a,GPU-2a", "GPU-1abc-def", "", ("GPU-2a",)),
         ("GPU-1abc-def,GPU-2abc-def", "1", "", None),
-        ("GPU-1abc-def,GPU-2abc-def", "1", UNLIKE, None),
+        ("GPU-1abc-def,GPU-2abc-def", "#1", UNLIKE, None),
         ("MIG-0fed-cba,GPU-1abc-def", "GPU-2abc-def", SLICED, ("GPU-1abc-def",)),
         ("GPU-2abc-def,GPU-1abc-def", "MIG-1fed-cba", SLICED, ("GPU-1abc-def",)),
         ("2,0", "MIG-1fed-cba", SLICED, ("0",)),
@@ -42,7 +42,6 @@ def machine(tmp_path, monkeypatch):
 )
 def test_a_busy_gpu_is_not_given_under_another_name(machine, visible, busy, listing, given):
     gpus = machine(listing, visible)
-    gpus.learn_names({busy})
     if given:
         assert gpus.assign((0,), {busy}) == given
     else:
@@ -53,7 +52,6 @@ def test_a_busy_gpu_is_not_given_under_another_name(machine, visible, busy, list
 def test_slices_and_whole_gpus_are_used_side_by_side(machine):
     offered = ["GPU-0abc-def", "MIG-0fed-cba", "GPU-1abc-def", "MIG-1fed-cba"]
     gpus, busy = machine(SLICED, ",".join(offered)), []
-    gpus.learn_names(busy)
     for index in range(4):
         busy += gpus.assign((index,), busy)
     assert busy == offered
@@ -64,15 +62,15 @@ def test_listed_numbers_are_nvidia_smis(machine, listing, order):
     assert order_variable(machine(listing, listed=(1, 2)).by_bus) == order
 
 
-def test_the_agents_own_order_stands(machine, monkeypatch):
-    assert order_variable(machine(UNLIKE, "1,2").by_bus) == {}
+def test_so_are_all_others_since_docker_and_the_devices_go_by_them(machine, monkeypatch):
+    assert order_variable(machine(UNLIKE, "1,2").by_bus) == {"CUDA_DEVICE_ORDER": "PCI_BUS_ID"}
     monkeypatch.setenv("CUDA_DEVICE_ORDER", "FASTEST_FIRST")
-    assert order_variable(machine(UNLIKE, listed=(1, 2)).by_bus) == {"CUDA_DEVICE_ORDER": "FASTEST_FIRST"}
+    assert order_variable(machine(UNLIKE, listed=(1, 2)).by_bus) == {"CUDA_DEVICE_ORDER": "PCI_BUS_ID"}
 
 
 def test_a_server_that_numbers_them_otherwise_may_be_on_any(machine):
     gpus = machine(UNLIKE, listed=(1, 2))
     assert gpus.assign((0,), gpus.as_busy(("1",), by_bus=True)) == ("2",)
-    gpus.learn_names(busy := gpus.as_busy(("1",), by_bus=False))
+    busy = gpus.as_busy(("1",), by_bus=False)
     with pytest.raises(WeightlineError, match="only 0"):
         gpus.assign((0,), busy)

@@ -280,15 +280,15 @@ async def test_a_server_that_listens_on_its_machines_old_address_is_ended(home):
 
 @pytest.mark.parametrize("agent_restarts", [False, True])
 async def test_a_start_ends_only_once_its_container_has(home, agent_restarts):
-    """A stand-in for docker, whose container is a file that only `kill` removes, and only once it may."""
+    """A stand-in for docker, whose container is a file that only `rm` removes, and only once it may."""
     (box := home / "box").mkdir()
     docker = box / "docker"
     docker.write_text(f"""#!/bin/sh
         cd {box}
         case $1 in
           run) echo "$@" > container; echo ready; exec sleep 600;;
-          ps) if grep -qs -- "--label ${{4#label=}}" container; then echo c0ffee; fi;;
-          kill) [ "$2" = c0ffee ] && [ -e may-die ] && rm container;;
+          ps) if grep -qs -- "--label ${{5#label=}}" container; then echo c0ffee; fi;;
+          rm) [ "$3" = c0ffee ] && [ -e may-die ] && rm container;;
         esac""")
     docker.chmod(0o755)
     defined = {

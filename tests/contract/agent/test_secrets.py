@@ -1,5 +1,6 @@
 """What is hidden stays out of a server's reach, even in an exposed folder, and whatever happens to it."""
 
+import json
 import shutil
 import subprocess
 from pathlib import Path
@@ -8,6 +9,7 @@ import pytest
 
 from tests.support.agent.confined import NOBODY, confined, either_user, home, needs_root, shell, write
 from tests.support.agent.launcher import launcher, until
+from weightline.common.config import OriginAccess
 from weightline.policy.agent.events import ServerExited, ServerReady
 
 __all__ = ["home"]
@@ -113,6 +115,16 @@ async def test_naming_a_secret_exposes_neither_it_nor_its_folder(home):
     runtime = shell(f'cat {home}/etc/key {home}/etc/later "$0" 2>/dev/null', "{file}", params={"file": ""})
     async with launcher(home, {"r": runtime}, hide=[f"{home}/etc/key", f"{home}/etc/later"]) as agent:
         assert await agent.output(await agent.run("r", params={"file": f"{home}/etc/public"})) == "ready\n"
+
+
+async def test_the_key_files_of_mirrors_are_hidden(home, monkeypatch):
+    monkeypatch.setenv(
+        "WEIGHTLINE_MIRROR_KEYS", json.dumps({"spare": {"service_account": f"{home}/etc/key"}})
+    )
+    options = {"token_file": str(write(home / "etc/other-key", "secret\n"))}
+    async with launcher(home, {"r": shell(f"cat {home}/etc/*")}) as agent:
+        agent.mirrors.append(OriginAccess(url="s3://spare", options=options))
+        assert await agent.output(await agent.run("r")) == "open\nready\n"
 
 
 async def test_a_server_can_neither_read_nor_change_what_a_controller_keeps_on_its_host(home):

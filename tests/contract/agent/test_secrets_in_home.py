@@ -1,6 +1,8 @@
 """A server gets a dot file of the agent's HOME only if its runtime asks for that one."""
 
+import pwd
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -48,6 +50,19 @@ async def test_no_token_comes_with_the_fetched_models(home, user, team):
 )
 async def test_none_comes_with_a_program(home, user, program):
     assert await output_of(home, running(write(user / program, SCRIPT))) == ""
+
+
+@pytest.mark.parametrize("program", ["serve", ".docker/bin/serve"])
+@pytest.mark.parametrize("whose", ["the runtime's", "nobody's"])
+async def test_none_comes_with_a_program_whatever_home_is(home, user, monkeypatch, program, whose):
+    runtime = running(write(user / program, SCRIPT.replace("cd;", 'cd "$1";')))
+    runtime |= {"command": [*runtime["command"], "{folder}"], "params": {"folder": ""}}
+    if whose == "nobody's":
+        monkeypatch.delenv("HOME")
+        monkeypatch.setattr(pwd, "getpwuid", lambda _: SimpleNamespace(pw_dir=str(user)))
+    else:
+        runtime["env"] = {"HOME": "{cache_dir}"}
+    assert await output_of(home, runtime, params={"folder": str(user)}) == ""
 
 
 @pytest.mark.parametrize(

@@ -30,7 +30,7 @@ cd "$(dirname "$0")"
 case $1 in
   run) touch container; echo ready; exec sleep 600;;
   ps) ls | grep -x container || true;;
-  kill) [ -e may-die ] && rm container;;
+  rm) [ -e may-die ] && rm container;;
 esac
 """
 

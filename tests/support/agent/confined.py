@@ -67,7 +67,7 @@ def home() -> Iterator[Path]:
         kill_servers(home)
 
 
-def server_command(home: Path, user: int, script: str, **exposure: object) -> list[str]:
+def server_command(home: Path, user: int, script: str, /, **exposure: object) -> list[str]:
     """By default it is shown all of `home` but the store and etc/key. No keeper looks after its root."""
     fields = {
         "store": f"{home}/store",
@@ -83,7 +83,7 @@ def server_command(home: Path, user: int, script: str, **exposure: object) -> li
 
 
 def confined(
-    home: Path, user: int, script: str, mounts: str = "true", **exposure: object
+    home: Path, user: int, script: str, mounts: str = "true", /, **exposure: object
 ) -> subprocess.Popen[str]:
     """The store is a bind mount of a folder on a disk, in a mount namespace of this test's."""
     set_up = f'cd "$3"; mkdir store; mount --bind disk/store store; {mounts}; exec "$0" "$@"'

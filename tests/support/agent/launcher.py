@@ -18,7 +18,7 @@ from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.agent.launcher.runtimes import RuntimesWatcher
 from weightline.agent.launcher.servers import Servers
 from weightline.common.chunks import digest_of, hash_chunks
-from weightline.common.config import AgentConfig
+from weightline.common.config import AgentConfig, OriginAccess
 from weightline.policy.agent import actions, events, layout
 from weightline.policy.agent.hub_layout import hub_entries
 from weightline.records.loads import Goal, Load, Step, Wanted
@@ -37,6 +37,7 @@ class Launcher:
     def __init__(self, home: Path, tasks: asyncio.TaskGroup, **settings: Any) -> None:
         self.root = home / "store"
         self.events: list[events.Event] = []
+        self.mirrors: list[OriginAccess] = []
         self.hub_sources: dict[str, str] = {}
         self._starts: dict[str, Start] = {}
         self._unconfirmed: set[str] = set()
@@ -56,7 +57,7 @@ class Launcher:
         }
         config = convert(table | settings, AgentConfig)
         builder, watcher = (
-            LaunchSpecBuilder(config, self.root, None),
+            LaunchSpecBuilder(config, self.root, None, lambda: self.mirrors),
             RuntimesWatcher(str(home / "runtimes.toml")),
         )
         self.servers = Servers(

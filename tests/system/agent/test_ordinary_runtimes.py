@@ -57,10 +57,9 @@ async def test_a_wrapper_finds_what_it_reaches_by_a_relative_path(home, wrapper)
 
 @pytest.mark.parametrize("script", ["cd @/app && ./run.sh", "cd @/app; sh run.sh", '"$APP/run.sh"'])
 async def test_a_script_in_a_named_folder_is_read_as_if_it_were_named(home, script):
-    lay_out(home, {"app/run.sh": "#!/bin/sh\necho logged > @/logs/new.log", "logs/old": ""})
+    lay_out(home, {"app/run.sh": "#!/bin/sh\ncat @/texts/one", "texts/one": "read\n"})
     runtime = shell(script.replace("@", str(home)), env={"APP": f"{home}/app"})
-    assert await output_of(home, runtime) == ""
-    assert (home / "logs/new.log").read_text() == "logged\n"
+    assert await output_of(home, runtime) == "read\n"
 
 
 async def test_a_script_runs_on_an_interpreter_that_a_shim_finds(home, monkeypatch):

@@ -18,6 +18,8 @@ _CODE_OPTIONS = (
     (r"ssh|watch", r""),
 )
 """Other programs that run their arguments as code, and how the word before that code, or with it, begins."""
+_PREFIXES = ("env", "sudo", "nice", "nohup", "stdbuf")
+"""These run the rest of their command as it is."""
 _COPY = r"\{(?:model_dir|with\.[^}]+)\}"
 
 
@@ -94,11 +96,13 @@ def _python_code(words: Sequence[str], params: re.Pattern[str]) -> Sequence[str]
 
 def container_client(command: Sequence[str]) -> tuple[Sequence[str], int] | None:
     """If it runs a container: the client with its own options, and where the options of `run` begin."""
-    if os.path.basename(command[0]) not in CONTAINER_CLIENTS or "run" not in command:
+    programs = [*map(os.path.basename, command)]
+    begins = next((at for at, name in enumerate(programs) if name in CONTAINER_CLIENTS), len(command))
+    if "run" not in command[begins:] or (begins and programs[0] not in _PREFIXES):
         return None
-    client = command[: (at := command.index("run"))]
+    client = command[: (at := command.index("run", begins))]
     client = client[:-1] if client[-1] == "container" else client
-    is_own = all("-" in (before[:1], word[:1]) for before, word in pairwise(client))
+    is_own = all("-" in (before[:1], word[:1]) for before, word in pairwise(client[begins:]))
     return (client, at + 1) if is_own and "compose" not in client else None
 
 

@@ -2,30 +2,17 @@
 
 import logging
 import os
-import re
-import subprocess
 from collections.abc import Collection
 from contextlib import ExitStack
-from functools import cached_property
-from typing import NamedTuple
 
+from weightline.agent.launcher.cards import Cards
 from weightline.common.config import AgentConfig
 from weightline.records.limits import MAX_GPUS
 from weightline.records.reasons import Code, WeightlineError
 
 log = logging.getLogger(__name__)
 
-_LISTING_WAIT_S = 10.0
 _ORDER, _BY_BUS = "CUDA_DEVICE_ORDER", "PCI_BUS_ID"
-
-
-class _Device(NamedTuple):
-    """A GPU or one of its MIG slices, as nvidia-smi lists it."""
-
-    uuid: str
-    gpu: str
-    """The whole GPU's number."""
-    model: str
 
 
 class Gpus:
@@ -50,29 +37,15 @@ class Gpus:
         """For `MachineSpec.gpu_indexes`."""
         self._held: dict[str, tuple[str, ...]] = {}
         """The GPUs of every start that runs and has any."""
-        self._named: list[_Device] = []
-        """What nvidia-smi lists, once names of several kinds have had to be told apart."""
-        self.by_bus = bool(config.gpu_indexes) and _ORDER not in os.environ and not self._are_alike
-        """Operators read numbers off nvidia-smi, but CUDA puts the fastest first unless it is told not to."""
-
-    @cached_property
-    def _listing(self) -> list[_Device]:
-        try:
-            run = subprocess.run(
-                ["nvidia-smi", "-L"], capture_output=True, text=True, timeout=_LISTING_WAIT_S
-            )
-        except (OSError, subprocess.TimeoutExpired) as error:
-            log.warning("cannot ask nvidia-smi which GPU each name means: %s", error)
-            return []
-        devices: list[_Device] = []
-        for gpu, model, uuid in re.findall(r"(?m)^(?:GPU (\d+): (.*)| +MIG .*) \(UUID: (\S+)\)", run.stdout):
-            if gpu or devices:
-                devices.append(_Device(uuid.lower(), gpu or devices[-1].gpu, model or devices[-1].model))
-        return devices
+        self.cards = Cards()
+        if self.devices:
+            self.cards.look()
 
     @property
-    def _are_alike(self) -> bool:
-        return len({device.model for device in self._listing}) < 2
+    def by_bus(self) -> bool:
+        """Every number is nvidia-smi's, but CUDA puts the fastest first unless it is told not to."""
+        are_alike = len({device.model for device in self.cards.listing}) < 2
+        return os.environ.get(_ORDER) != _BY_BUS and not are_alike
 
     @property
     def busy(self) -> set[str]:
@@ -87,13 +60,8 @@ class Gpus:
         """An earlier server's GPUs. If it numbers them in another order, they may be any."""
         return tuple(f"#{name}" if name.isdecimal() and by_bus != self.by_bus else name for name in devices)
 
-    def learn_names(self, busy: Collection[str]) -> None:
-        """Finds out what each name means, if they are of several kinds. It blocks."""
-        if len({_kind(name) for name in (*self.devices, *busy) if name}) > 1:
-            self._named = self._listing
-
     def assign(self, booked: tuple[int, ...], busy: Collection[str]) -> tuple[str, ...]:
-        """A start's CUDA_VISIBLE_DEVICES.
+        """A start's GPUs, as the machine calls them.
 
         If the list has changed under running servers, a GPU that it booked may be busy. It gets another.
         """
@@ -120,10 +88,9 @@ class Gpus:
     def _gpu_of(self, name: str) -> str | None:
         """nvidia-smi's number of the GPU that a name means or is a slice of, if that is certain."""
         if not name.isdecimal():
-            found = {device.gpu for device in self._named if device.uuid.startswith(name.lower())}
+            found = {device.gpu for device in self.cards.listing if device.uuid.startswith(name.lower())}
             return found.pop() if len(found) == 1 else None
-        is_smis = self._named and (self.by_bus or os.environ.get(_ORDER) == _BY_BUS or self._are_alike)
-        return str(int(name)) if is_smis else None
+        return str(int(name)) if self.cards.listing else None
 
 
 def order_variable(by_bus: bool) -> dict[str, str]:

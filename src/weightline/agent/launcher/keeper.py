@@ -326,6 +326,8 @@ class _Parent:
             is_ready = has_begun and not self._launch_spec.ready_text
             if has_begun:
                 self._look_after_root()
+            elif pipe == self._outcome:
+                self._note(never_ran=True)
         else:
             self._log.add(data)
             is_ready = pipe == self._stdout and self._completes_ready_text(data)
@@ -335,6 +337,7 @@ class _Parent:
     def _look_after_root(self) -> None:
         if upkeep := os.pread(self._upkeep, os.fstat(self._upkeep).st_size, 0):
             root = self._root = marshal.loads(upkeep)
+            self._note(view=root[3])
             if self._private:
                 self._private.give_up_once_committed(self._note)
             self._in_thread(lambda: keep_up(root[0]), "cannot look after the server's root")
@@ -427,7 +430,7 @@ def _run_server(launch_spec: LaunchSpec, record: int) -> int | None:
         parent = os.fork()
     except OSError as error:
         message = f"{failure}: {error.strerror}\n".encode()
-        _tell(record, status=CANNOT_LAUNCH, output=message)
+        _tell(record, status=CANNOT_LAUNCH, output=message, never_ran=True)
         _delete(launch_spec.stale_files)
         _unmark_exit(launch_spec.files)
         log.write(message)

@@ -101,6 +101,12 @@ class Exposure(SimpleNamespace):
     """The server's cache folder, and those of KERNELS that lie in it."""
     hub: "dict[str, str] | None" = None
     """The first entries of its Hugging Face cache, if it has one."""
+    cards: "list[str] | None" = None
+    """The devices of its own GPUs. None if it has some, and the agent cannot tell which they are."""
+    program: str = ""
+    """The first word of its command."""
+    mounted: "tuple[str, ...]" = ()
+    """What a daemon mounts for its container, besides its copies and its cache."""
 
 
 class LaunchSpec(SimpleNamespace):
@@ -199,6 +205,10 @@ class Notes(SimpleNamespace):
     """The end of its output, once it has ended."""
     killed: bool = False
     """One of the keeper's own processes was killed."""
+    view: str = ""
+    """What the server sees of the machine besides the system, and why."""
+    never_ran: bool = False
+    """Its program could not be run, so no daemon has been asked for anything."""
     write_error: str | None = None
     """The copy failed to reach the disk, so the server never started."""
 

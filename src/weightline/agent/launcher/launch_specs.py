@@ -3,14 +3,16 @@
 import marshal
 import os
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from msgspec import ValidationError, json
+from msgspec import DecodeError, ValidationError, json
 from msgspec.structs import replace
 
+from weightline.agent.launcher import containers
+from weightline.agent.launcher.cards import Share
 from weightline.agent.launcher.checksum import Entry
 from weightline.agent.launcher.gpus import order_variable
 from weightline.agent.launcher.hooks import HOOK_TOKEN, OF_PLACED_STARTS, ServerHooks
@@ -28,7 +30,7 @@ from weightline.agent.launcher.keeper_record import (
 )
 from weightline.agent.launcher.mount_table import within
 from weightline.agent.launcher.placeholders import PLAIN_WORD, fill
-from weightline.agent.launcher.processes import MEMBER_VARIABLE, START_VARIABLE
+from weightline.agent.launcher.processes import GPUS_VARIABLE, MEMBER_VARIABLE, START_VARIABLE
 from weightline.agent.launcher.runtimes import (
     BUILT_IN,
     CHECKSUMS,
@@ -37,11 +39,13 @@ from weightline.agent.launcher.runtimes import (
     OF_GROUPS,
     PORT,
     WITH,
+    Daemon,
     Runtime,
 )
 from weightline.agent.memory_links import memory_folders
 from weightline.common.config import JOIN_TOKEN_NAME, AgentConfig, OriginAccess
 from weightline.common.light_python import light_python
+from weightline.origin.stores import KEYS_VARIABLE
 from weightline.policy.agent import layout
 from weightline.policy.agent.events import Reading
 from weightline.records.base import Data
@@ -68,6 +72,7 @@ _KEY_FILE_VARIABLES = (
 _KEY_FILE_OPTIONS = ("_file", "_path", "service_account", "application_credentials")
 """The endings of the origin's options that name such a file."""
 _GCLOUD_KEY = "~/.config/gcloud/application_default_credentials.json"
+_INSTALLED_KEYS = ("/etc/weightline/agent.env", "/etc/weightline/controller.env")
 _NEIGHBOURS = ("weightline-controller", "weightline-origin", "../cache/weightline-controller")
 """The folders that the other systemd units keep beside the agent's. They run as its user.
 
@@ -82,6 +87,8 @@ class CleanUp(Data):
     stop: list[str]
     check: list[str]
     environment: dict[str, str]
+    values: dict[str, str] = {}
+    """Of the placeholders, for when the runtime's commands are corrected."""
 
 
 class Launched(Data):
@@ -97,7 +104,7 @@ class Launched(Data):
     stop_grace_s: float = MIN_GRACE_S
     runtime_digest: str | None = None
     devices: tuple[str, ...] = ()
-    """Its CUDA_VISIBLE_DEVICES."""
+    """Its GPUs, as the machine calls them."""
     cache_dir: str | None = None
     clean_up: CleanUp | None = None
     by_bus: bool = False
@@ -151,12 +158,21 @@ class Allotment(NamedTuple):
     """Those of KERNELS that it keeps in its cache folder."""
     ports: Mapping[str, int] = {}
     hub: list[Entries] | None = None
+    share: Share = Share([], ())
 
 
 class LaunchSpecBuilder:
     """Writes the launch specs of one machine's servers."""
 
-    def __init__(self, config: AgentConfig, root: Path, config_file: Path | None) -> None:
+    def __init__(
+        self,
+        config: AgentConfig,
+        root: Path,
+        config_file: Path | None,
+        stores: Callable[[], Iterable[OriginAccess]] = tuple,
+    ) -> None:
+        """`stores` gives the origin and its mirrors as they are now."""
+        self._stores = stores
         self._config = config
         self._root = root
         credentials = Path(config.credentials).resolve()
@@ -171,7 +187,7 @@ class LaunchSpecBuilder:
         key = credentials / "key.pem" if root.is_relative_to(credentials) else credentials
         join_token = config_file and config_file.with_name(JOIN_TOKEN_NAME)
         neighbours = [credentials.parent.parent / name for name in _NEIGHBOURS]
-        in_memory = memory_folders(root, config.memory_dir)
+        self._in_memory = in_memory = memory_folders(root, config.memory_dir)
         if config.memory_dir != SHARED_MEMORY:
             # As for the caches. Each server has a /dev/shm of its own.
             with suppress(OSError):
@@ -182,8 +198,9 @@ class LaunchSpecBuilder:
         labs = [lab for lab in labs if within(os.path.abspath(credentials), os.path.realpath(lab))]
         of_lab = [path for path in config.hide if any(within(path, lab) for lab in labs)]
         self._own = [os.path.abspath(path) for path in (*own, *of_lab) if path]
-        secrets = (config.origin.token_file, *_cloud_key_files(config.origin), *{*config.hide} - {*of_lab})
+        secrets = config.origin.token_file, *_INSTALLED_KEYS, *{*config.hide} - {*of_lab}
         self._secrets = sorted({os.path.abspath(path) for path in secrets if path})
+        self._users_home = os.path.expanduser("~")
         self._checksum = light_python("weightline.agent.launcher.checksum", "blake3")
 
     def draft(
@@ -221,10 +238,11 @@ class LaunchSpecBuilder:
             },
             **{variable: fill(value, values) for variable, value in runtime.env.items()},
             "WEIGHTLINE_MODEL_DIR": seen_at[start.spec.copy],
-            "WEIGHTLINE_SCRATCH_DIR": SCRATCH,
+            **({} if runtime.daemon else {"WEIGHTLINE_SCRATCH_DIR": SCRATCH}),
             "WEIGHTLINE_VERSION": start.spec.version,
             "WEIGHTLINE_MACHINE": self._config.name,
-            "CUDA_VISIBLE_DEVICES": ",".join(given.devices),
+            "CUDA_VISIBLE_DEVICES": str(values["gpu_devices"]),
+            GPUS_VARIABLE: ",".join(given.devices),
             START_VARIABLE: start.replica_id,
             **({MEMBER_VARIABLE: start.name} if start.member else {}),
         }
@@ -258,31 +276,36 @@ class LaunchSpecBuilder:
         )
         if launched.starts_up_on_stdout:
             ready_text = runtime.ready.stdout
+        texts = {key: str(value) for key, value in values.items()}
         if hooks := {key: hook.as_text() for key, hook in runtime.hooks.items()}:
             where = self._config.host, given.probe_address, given.port or 0, launched.listens
-            texts = {key: str(value) for key, value in values.items()}
             launched = replace(launched, hooks=ServerHooks(hooks, texts, (*runtime.params,), *where))
         if daemon := runtime.daemon:
-            stop, check = (
-                [fill(word, values) for word in words or ()] for words in (daemon.stop, daemon.check)
-            )
-            launched = replace(launched, clean_up=CleanUp(stop, check, environment))
+            launched = replace(launched, clean_up=clean_up_of(daemon, environment, texts))
+        command, mounted = self._command(start, runtime, given, values)
         exposure = Exposure(
             store=str(self._root),
             own=self._own,
-            secrets=[*self._secrets, *runtime.hide],
+            secrets=[
+                *self._secrets,
+                *_cloud_key_files([self._config.origin, *self._stores()]),
+                *runtime.hide,
+            ],
             binds=binds,
             scratch_bytes=runtime.scratch_bytes,
             named=runtime.own_words,
             expose=[*runtime.expose],
             has_daemon=daemon is not None,
-            home=os.environ.get("HOME", ""),
+            home=os.environ.get("HOME") or self._users_home,
             kernels=(given.cache_dir or "", given.kernels),
             hub=None if given.hub is None else merged([] if runtime.prestart else given.hub),
+            cards=given.share.devices,
+            program=command[0],
+            mounted=tuple(mounted),
         )
         launch_spec = LaunchSpec(
             adoption=json.encode(launched),
-            command=[fill(word, values) for word in runtime.command],
+            command=command,
             environment=environment | {DIR_VARIABLE: str(self._root)},
             stdin=b"",
             exposure=vars(exposure) if confined else None,
@@ -318,6 +341,26 @@ class LaunchSpecBuilder:
             )
         return replace(launched, start=start, hooks=hooks, head_port=0 if start.rank else head_port)
 
+    def _command(
+        self, start: Start, runtime: Runtime, given: Allotment, values: dict[str, object]
+    ) -> tuple[list[str], list[str]]:
+        """As `containers.confine`."""
+        usual, filled, fixed = (
+            [fill(word, values | params) for word in runtime.command]
+            for params in (runtime.params, {}, dict.fromkeys(start.spec.params, "\0"))
+        )
+        if not runtime.daemon:
+            containers.refuse_unmanaged(usual)
+            return filled, []
+        settings = [*runtime.command, *runtime.env.values()]
+        containers.refuse_climbing(
+            *([fill(word, each) for word in settings] for each in (values | runtime.params, values))
+        )
+        copies, in_memory = given.copies.values(), self._in_memory
+        gpus = given.devices, given.share.names
+        limits = containers.Limits(copies, given.cache_dir, in_memory, runtime.scratch_bytes, *gpus)
+        return containers.confine(fixed, filled, limits)
+
     def _values(
         self, start: Start, name: str, runtime: Runtime, given: Allotment, seen_at: dict[str, str]
     ) -> dict[str, object]:
@@ -342,7 +385,7 @@ class LaunchSpecBuilder:
             HOOK_TOKEN: os.urandom(16).hex() if HOOK_TOKEN in runtime.placeholders else "",
             "host": given.listen,
             "gpus": len(start.gpus),
-            "gpu_devices": ",".join(given.devices),
+            "gpu_devices": ",".join(given.devices if runtime.daemon else given.share.names),
             "start_id": start.replica_id,
             "version": spec.version,
             "deployment": start.deployment or spec.version.rpartition(":")[0],
@@ -360,10 +403,20 @@ class LaunchSpecBuilder:
         return dict(zip(OF_GROUPS, values, strict=True))
 
 
-def _cloud_key_files(origin: OriginAccess) -> list[str | None]:
+def clean_up_of(daemon: Daemon, environment: dict[str, str], values: dict[str, str]) -> CleanUp:
+    stop, check = ([fill(word, values) for word in words or ()] for words in (daemon.stop, daemon.check))
+    return CleanUp(stop, check, environment, values)
+
+
+def _cloud_key_files(stores: list[OriginAccess]) -> list[str]:
+    options = [option for store in stores for option in store.options.items()]
+    with suppress(DecodeError):  # The stores report it.
+        of_mirrors = json.decode(os.environ.get(KEYS_VARIABLE, "{}"), type=dict[str, dict[str, object]])
+        options += [(name, str(value)) for keys in of_mirrors.values() for name, value in keys.items()]
     files = [*map(os.environ.get, _KEY_FILE_VARIABLES)]
-    files += [value for name, value in origin.options.items() if name.lower().endswith(_KEY_FILE_OPTIONS)]
-    return [*files, os.path.expanduser(_GCLOUD_KEY)] if origin.url.startswith("gs://") else files
+    files += [value for name, value in options if name.lower().endswith(_KEY_FILE_OPTIONS)]
+    files += [os.path.expanduser(_GCLOUD_KEY) for store in stores if store.url.startswith("gs://")]
+    return [os.path.abspath(path) for path in files if path]
 
 
 def mount_of(root: Path, copy: str) -> Mount:

@@ -19,6 +19,8 @@ from weightline.policy.agent import layout
 from weightline.records.reasons import Code, WeightlineError
 
 START_VARIABLE = "WEIGHTLINE_START_ID"
+GPUS_VARIABLE = "WEIGHTLINE_GPUS"
+"""A server's GPUs as the machine calls them. One of 0.9.0 has those names in CUDA_VISIBLE_DEVICES."""
 MEMBER_VARIABLE = "WEIGHTLINE_MEMBER_ID"
 """The id of a member, whose START_VARIABLE is its replica's, or of a prestarted process, which has none."""
 RECORD_VARIABLE = "WEIGHTLINE_CHARTER_FD"
@@ -35,7 +37,7 @@ class Survivors(NamedTuple):
     keepers: dict[int, tuple[int, str]]
     """By session: a process of each keeper, and the number of its memory file."""
     starts: dict[str, str]
-    """Every start with a process that still has its environment, and its CUDA_VISIBLE_DEVICES."""
+    """Every start with a process that still has its environment, and its GPUs."""
     outdated: list[int]
     """The processes of keepers from before release 0.6.0."""
 
@@ -56,7 +58,9 @@ def survivors(root: Path, owner: str | None = None) -> Survivors:
         if not (environment := _environment(pid, root)) or _is_neighbours(pid, root, owner):
             continue
         if start_id := _start_in(environment):
-            found.starts[start_id] = environment.get("CUDA_VISIBLE_DEVICES", "")
+            found.starts[start_id] = environment.get(
+                GPUS_VARIABLE, environment.get("CUDA_VISIBLE_DEVICES", "")
+            )
         elif RECORD_VARIABLE in environment:
             if OWNER_VARIABLE not in environment:
                 found.outdated.append(pid)

@@ -345,7 +345,8 @@ def load_runtimes(path: Path | str | None) -> dict[str, Runtime]:
 def _guard_container(runtime: Runtime) -> Runtime:
     """Makes a plain `docker run` mount its copies read-only, since the container is not confined.
 
-    It also gets a `daemon`, since killing the client leaves the container on its GPUs.
+    It also gets a `daemon`, since killing the client leaves the container on its GPUs. That removes the
+    container, which may not have begun to run yet.
     """
     words = [*map(str, runtime.command)]
     if not (found := container_client(words)):
@@ -357,8 +358,14 @@ def _guard_container(runtime: Runtime) -> Runtime:
         return runtime
     label = "weightline.start={start_id}"
     daemon = Daemon(
-        stop=("sh", "-c", '"$@" ps --quiet --filter "$0" | xargs -r "$@" kill', f"label={label}", *client),
-        check=(*client, "ps", "--quiet", "--filter", f"label={label}"),
+        stop=(
+            "sh",
+            "-c",
+            '"$@" ps --all --quiet --filter "$0" | xargs -r "$@" rm --force',
+            f"label={label}",
+            *client,
+        ),
+        check=(*client, "ps", "--all", "--quiet", "--filter", f"label={label}"),
     )
     return replace(runtime, command=(*guarded[:at], "--label", label, *guarded[at:]), daemon=daemon)
 

@@ -15,13 +15,15 @@ from msgspec.structs import replace
 
 from weightline.agent.launcher import ports, processes
 from weightline.agent.launcher.caches import Caches
+from weightline.agent.launcher.cards import Share
+from weightline.agent.launcher.daemons import clean_up, daemon_not_stopped
 from weightline.agent.launcher.direct_reads import can_hold
 from weightline.agent.launcher.exit_reasons import KEEPER_KILLED, TOLD_TO_STOP
 from weightline.agent.launcher.gpus import Gpus
 from weightline.agent.launcher.head_ports import HeadPorts
 from weightline.agent.launcher.hub_cache import Entries
 from weightline.agent.launcher.keeper_handle import Keeper
-from weightline.agent.launcher.keeper_record import PIN_BOOK, LaunchSpec
+from weightline.agent.launcher.keeper_record import PIN_BOOK, LaunchSpec, Notes
 from weightline.agent.launcher.launch_records import DAEMON
 from weightline.agent.launcher.launch_specs import Allotment, Launched, LaunchSpecBuilder, mount_of
 from weightline.agent.launcher.pin_records import PinRecords
@@ -31,7 +33,7 @@ from weightline.agent.launcher.server_caches import ServerCaches
 from weightline.agent.launcher.server_loads import cannot_load
 from weightline.agent.launcher.server_logs import ServerLogs
 from weightline.agent.launcher.shared_caches import SharedCaches
-from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor, clean_up, daemon_not_stopped
+from weightline.agent.launcher.supervision import EXPLAIN_AFTER_S, Supervisor
 from weightline.common.config import AgentConfig
 from weightline.common.threads import in_thread
 from weightline.policy.agent import events, layout
@@ -142,7 +144,6 @@ class Servers:
         ending |= {start_id: self._kill_strays(start_id) for start_id in strays - ending.keys()}
         if ending:
             await asyncio.wait(map(self._tasks.create_task, ending.values()), timeout=_STRAYS_WAIT_S)
-        await in_thread("look-up", self.gpus.learn_names, self.gpus.busy)
         supervisors = [self._supervisor(keeper, launched) for keeper, launched, _ in found]
         await asyncio.gather(*(supervisor.first_probe() for supervisor in supervisors))
         adopted = []
@@ -323,8 +324,7 @@ class Servers:
 
         with held:
             await processes.kill_strays(self._root, start_id)
-            if launched.clean_up:
-                await clean_up(launched.clean_up, self.logs.files(start_id), report)
+            await clean_up(launched, Notes(), self._present_runtime, self.logs.files(start_id), report)
         self._orphans.remove(launched)
         if self._has_booted:
             self._emit(events.ServerExited(start_id, KEEPER_KILLED))
@@ -338,7 +338,7 @@ class Servers:
 
     def _needs_keeper(self, start: Start) -> bool:
         name = start.spec.runtime or self._config.default_runtime or ""
-        runtime = self._watcher.runtimes.get(name)
+        runtime = self._present_runtime(start)
         is_prestarted = start.name in self._prestarted or (runtime and runtime.prestart)
         return not (name in PIN_RUNTIMES or is_prestarted)
 
@@ -393,6 +393,9 @@ class Servers:
             raise WeightlineError(Code.UNKNOWN_RUNTIME, f"this machine has no runtime {name!r} now")
         return name, runtime
 
+    def _present_runtime(self, start: Start) -> Runtime | None:
+        return self._watcher.runtimes.get(start.spec.runtime or self._config.default_runtime or "")
+
     def _copies_of(self, start: Start) -> dict[str, str]:
         return {version: mount_of(self._root, version)[1] for version in start.spec.versions}
 
@@ -423,6 +426,8 @@ class Servers:
                 return _OPEN_WITHOUT_WEIGHTS
             if "host" in runtime.placeholders or any(hook.http for hook in runtime.hooks.values()):
                 preparation.addresses = await self._host.addresses()
+            if start.gpus and name not in BUILT_IN and self.gpus.cards.is_outdated:
+                await in_thread("look-up", self.gpus.cards.look)
             team = team_of(start, self._teams())
             preparation.cache, preparation.kernels = await self._caches.prepare(
                 start, team, name, runtime, preparation.held
@@ -482,6 +487,7 @@ class Servers:
                 prepared.kernels,
                 further,
                 [*map(self._hub_entries, copies)] if HUB_CACHE in runtime.placeholders else None,
+                Share(None, devices) if name in BUILT_IN else self.gpus.cards.share(devices),
             )
             launched, launch_spec = self._builder.draft(start, name, runtime, manifest, given)
             if name in PIN_RUNTIMES:
@@ -519,7 +525,7 @@ class Servers:
 
         async def until_it_ends() -> None:
             with held:
-                reason = await supervisor.run()
+                reason = await supervisor.run(self._present_runtime)
                 was_needless = supervisor.gives_way or (supervisor.awaits_launch and reason is KEEPER_KILLED)
                 self._caches.ended(launched, keeper.notes, was_needless)
             del self._supervisors[start_id]

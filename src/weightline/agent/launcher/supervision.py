@@ -2,12 +2,10 @@
 
 import asyncio
 import logging
-import os
-import subprocess
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 from io import FileIO
 from pathlib import Path
 
@@ -15,6 +13,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from weightline.agent.launcher import processes
+from weightline.agent.launcher.daemons import RuntimeOf, clean_up
 from weightline.agent.launcher.exit_reasons import (
     KEEPER_KILLED,
     TOLD_TO_STOP,
@@ -26,8 +25,7 @@ from weightline.agent.launcher.hooks import ON_LOAD
 from weightline.agent.launcher.hub_cache import Entries
 from weightline.agent.launcher.keeper_handle import Keeper
 from weightline.agent.launcher.keeper_record import MODELS, Notes, Stage
-from weightline.agent.launcher.launch_records import DAEMON
-from weightline.agent.launcher.launch_specs import CleanUp, Launched
+from weightline.agent.launcher.launch_specs import Launched
 from weightline.agent.launcher.ports import ServerNetwork
 from weightline.agent.launcher.probes import PROBE_TIMEOUT_S, Failure, Probe
 from weightline.agent.launcher.server_loads import FIRST_LOAD, ServerLoads
@@ -52,14 +50,12 @@ EXPLAIN_AFTER_S = 5.0
 """A wait that is normal at first, such as a server's loading, gets a reason after this long."""
 FIRST_PROBE_S = 0.5
 _FEWEST_FAILURES = 3
-_DISK_WAIT_S = 5.0
 _RESUME_EVERY_S = 5.0
 _EXPLAIN_ENDING_AFTER_S = 1.0
 _EXPLAIN_DEATH_AFTER_S = 0.2
 """For a deployment's replica, which stays among the endpoints until then. Most exits take less."""
 STANDBY_EXIT_S = 10.0
 """So much longer may a killed standby take to go before it counts as stuck, and its GPUs cease to be free."""
-_COMMAND_TIMEOUT_S = 60.0
 _UNHEALTHY_BEFORE = Reason(Code.NOT_READY, "its health check failed before its agent restarted", "unhealthy")
 
 
@@ -211,7 +207,7 @@ class Supervisor:
         first = MoveLoad(self._id, Wanted(MAIN, launched.start.spec.copy, FIRST_LOAD), is_unwritten=is_staged)
         self.loads.move(first, manifest, launched=json.encode(launched), unconfirmed=unconfirmed)
 
-    async def run(self) -> Reason:
+    async def run(self, runtime_of: RuntimeOf) -> Reason:
         """Returns how the server ended, once nothing of it is left."""
         if self._launched.is_confined or self._keeper.notes.requests:
             self._keeper.ask()  # An earlier agent may have died between a note and its signal.
@@ -233,9 +229,8 @@ class Supervisor:
                 await processes.kill_strays(self._root, self._id, self._keeper.own_session())
             explaining.cancel()
         self._has_ended = True
-        if self._launched.clean_up:
-            patience_s = STANDBY_EXIT_S * self.gives_way
-            await clean_up(self._launched.clean_up, self._logs.files(self._id), self._report, patience_s)
+        files, patience_s = self._logs.files(self._id), STANDBY_EXIT_S * self.gives_way
+        await clean_up(self._launched, self._keeper.notes, runtime_of, files, self._report, patience_s)
         return (self.awaits_launch and self._stop_reason) or reason
 
     async def _keep_keeper_running(self) -> None:
@@ -258,6 +253,8 @@ class Supervisor:
         if notes.doubted and notes.doubted != self._doubted:
             self._doubted = notes.doubted
             self._emit(events.CopyMissed(layout.version_in(notes.doubted[0])))
+        if notes.view:
+            _log_view(self._launched.start.spec.runtime, notes.view)
         if notes.serves:
             self._has_weights.set()
         if notes.ready:
@@ -430,6 +427,12 @@ class Supervisor:
         )
 
 
+@lru_cache(maxsize=256)
+def _log_view(runtime: str | None, view: str) -> None:
+    """Once for each runtime, and again if that changes."""
+    log.info("servers of the runtime %s see %s", runtime or "that is the default", view)
+
+
 async def _is_set(event: asyncio.Event, timeout_s: float) -> bool:
     with suppress(TimeoutError):
         async with asyncio.timeout(timeout_s):
@@ -437,56 +440,5 @@ async def _is_set(event: asyncio.Event, timeout_s: float) -> bool:
     return False
 
 
-async def clean_up(
-    commands: CleanUp, files: str, report: Callable[[Reason], None], patience_s: float = 0.0
-) -> None:
-    """Returns once a daemon runs nothing for the start that has these files."""
-    silent_until = time.monotonic() + patience_s
-    delay_s, slow = 0.1, daemon_not_stopped("its client has ended, and the daemon has yet to answer")
-    explaining = asyncio.get_running_loop().call_later(patience_s + _EXPLAIN_ENDING_AFTER_S, report, slow)
-    try:
-        while problem := await in_thread("clean-up", _stop_and_check, commands):
-            if time.monotonic() >= silent_until:
-                explaining.cancel()
-                report(daemon_not_stopped(problem))
-            await asyncio.sleep(delay_s)
-            delay_s = min(2 * delay_s, EXPLAIN_AFTER_S)
-    finally:
-        explaining.cancel()
-    # If the note stays, the next agent only asks the daemon once more.
-    with suppress(OSError):
-        async with asyncio.timeout(_DISK_WAIT_S):
-            await in_thread("logs", os.unlink, files + DAEMON)
-
-
-def daemon_not_stopped(problem: str) -> Reason:
-    message = f"what a daemon runs for it may still be running, so its GPUs stay booked: {problem}"
-    return Reason(Code.STALLED, message, "daemon_not_stopped")
-
-
 def _unhealthy(failure: Failure) -> Reason:
     return Reason(Code.NOT_READY, f"its health check fails: {failure.message}", "unhealthy")
-
-
-def _stop_and_check(commands: CleanUp) -> str | None:
-    """Runs a daemon's stop and check commands. Returns the problem, or None once nothing is left."""
-    problem = _run(commands.stop, commands.environment, must_be_silent=False)
-    return _run(commands.check, commands.environment, must_be_silent=True) if commands.check else problem
-
-
-def _run(command: list[str], environment: dict[str, str], must_be_silent: bool) -> str | None:
-    try:
-        done = subprocess.run(
-            command,
-            env=environment,
-            cwd="/",
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            timeout=_COMMAND_TIMEOUT_S,
-        )
-    except (OSError, ValueError, subprocess.TimeoutExpired) as error:
-        return f"{command[0]} failed: {error}"
-    if done.returncode or (must_be_silent and done.stdout.strip()):
-        said = " ".join((done.stdout + done.stderr).decode(errors="replace").split())[-300:]
-        return f"{command[0]} exited with status {done.returncode}" + (f" and said {said!r}" if said else "")
-    return None

@@ -7,7 +7,6 @@ server's own mounts follow those. So the parent can add a copy later, or take on
 import _thread
 import errno
 import os
-import stat
 
 from weightline.agent import kernel
 from weightline.agent.launcher import hub_cache, mounting, wrappers
@@ -31,6 +30,8 @@ STAGE = "/proc/sys"
 _PROC = "/proc/sys/proc"
 _ASIDE = "/proc/sys/proc/sys"
 """Where a copy is made read-only before the server gets it. No mount here reaches the server."""
+_KERNELS_SETTINGS = ("acpi", "bus", "driver", "fs", "irq", "scsi", "sys", "sysrq-trigger")
+"""In /proc. The user root needs no capability to change the machine through these."""
 _OWN_MEMORY = "/proc"
 """The file system of the private folders. It is out of sight once /proc is mounted."""
 _BYTES_PER_FILE = 16 * 1024
@@ -46,9 +47,13 @@ _DEVICE_LINKS = {"/dev/ptmx": "pts/ptmx", "/dev/fd": "/proc/self/fd"} | {
 _unmounting = _thread.allocate_lock()
 """A place can have two mounts, and a path names whichever is on top."""
 
-Upkeep = tuple[dict[str, bool], dict[str, str], list[str]]
-"""The single files that are shown, with whether each is read-only; where each copy is mounted besides under
-MODELS; and the mounts that are writable at STAGE and must not be for the server.
+SingleFiles = tuple[dict[str, bool], dict[str, str], list[str]]
+"""The files that are shown alone, with whether each is read-only; the links to them, with their real paths;
+and the places through which no new link may lead, since they are hidden or the server can write there.
+"""
+Upkeep = tuple[SingleFiles, dict[str, str], list[str], str]
+"""Also where each copy is mounted besides under MODELS; the mounts that are writable at STAGE and must not be
+for the server; and what it sees, in words.
 """
 
 
@@ -118,7 +123,7 @@ class Builder:
         links = allowed.links | self._kernels | _DEVICE_LINKS
         turns = {
             path
-            for path in (*allowed.writable, *allowed.exposed)
+            for path in (*allowed.marks, *allowed.programs, *allowed.exposed)
             if allowed.shows(above := os.path.dirname(path))
             and allowed.is_read_only(path) != allowed.is_read_only(above)
         }
@@ -139,6 +144,7 @@ class Builder:
                 self._mount_empty(path, "narrowed")
             else:
                 self._give_private(path)
+        allowed.check_new_mounts(STAGE)
         twins = {}
         for paths, target, writable in self._exposure.binds:
             if within(target, self._exposure.store):
@@ -147,10 +153,22 @@ class Builder:
         mount(None, STAGE, None, REC | SHARED)
         mount("proc", self._make_folder("/proc"), "proc", NOSUID | NODEV | NOEXEC)
         mount(None, f"{STAGE}/proc", None, mounting.PRIVATE)
-        files = {
-            path: allowed.is_read_only(path) for path, is_folder in allowed.shown.items() if not is_folder
-        }
-        return files, twins, self._sealed
+        for path in (f"{_PROC}/{name}" for name in _KERNELS_SETTINGS if not os.geteuid()):
+            if os.path.exists(path):
+                mount(path, path, None, BIND)
+                mounting.make_read_only(path)
+        return allowed.single_files(), twins, self._sealed, "; ".join(self._describe())
+
+    def _describe(self) -> list[str]:
+        allowed, lines = self._allowed, []
+        for path, why in sorted(allowed.reasons.items()):
+            if not (allowed.shows(path) or path in allowed.narrowed):
+                lines.append(f"not {path} ({why})")
+            elif not allowed.is_read_only(path):
+                lines.append(f"{path} writable ({why})")
+            elif not allowed.shows(os.path.dirname(path)):
+                lines.append(f"{path} read-only ({why})")
+        return lines
 
     def _make_folder(self, path: str) -> str:
         if path.rstrip("/") not in self._made:
@@ -188,6 +206,10 @@ class Builder:
             mount(path, STAGE + path, None, BIND | REC)
         except (FileNotFoundError, PermissionError):
             return False  # Its owner has just deleted it, or the server could not have used it either.
+        # A later mount of the machine's could lead to a secret, and would arrive writable. A daemon's client
+        # must not keep containers' mounts alive, and can ask its daemon for anything anyway.
+        if not self._exposure.has_daemon:
+            mount(None, STAGE + path, None, REC | mounting.PRIVATE)
         if self._allowed.is_read_only(path):
             _protect(STAGE + path)
         return True
@@ -258,45 +280,10 @@ def detach(name: str, folder: str, twin: str | None) -> None:
         os.rmdir(place)
 
 
-def show_again(files: dict[str, bool]) -> None:
-    """A mount stays with its file, such as /etc/resolv.conf, which the machine may replace or delete."""
-    for path, is_read_only in files.items():
-        if (identity := _identity(path)) != (before := _identity(STAGE + path)):
-            try:
-                _show_again(path, before is not None, identity is not None, is_read_only)
-            except OSError:
-                continue  # The next look tries again.
-
-
-def _show_again(path: str, was_there: bool, is_there: bool, is_read_only: bool) -> None:
-    """Only ever a single file, and by no link: neither the machine nor the server may lead it elsewhere."""
-    if os.path.realpath(target := STAGE + path) != target:
-        return
-    if was_there:
-        mounting.detach(target)
-        os.unlink(target)
-    if is_there and os.path.realpath(path) == path and not os.path.isdir(path):
-        os.mknod(target)
-        try:
-            mount(path, target, None, BIND)
-        except OSError:
-            os.unlink(target)
-            return
-        if is_read_only:
-            _protect(target)
-
-
 def _protect(target: str) -> None:
     if not kernel.make_tree_read_only(target):
-        mounting.make_read_only(target)
-
-
-def _identity(path: str) -> tuple[int, int] | None:
-    try:
-        status = os.lstat(path)
-    except OSError:
-        return None
-    return None if stat.S_ISLNK(status.st_mode) else (status.st_dev, status.st_ino)
+        for point in {each.point for each in mounts() if within(each.point, target)}:
+            mounting.make_read_only(point)
 
 
 def _bind(paths: tuple[str, ...], target: str, writable: bool = False) -> int:
