@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from weightline.origin.tasks import in_parallel
 from weightline.publish.sources.base import Source, SourceFile, bad_file
+from weightline.publish.sources.folder import require_same
 from weightline.publish.storing import PART_BYTES
 from weightline.records.reasons import Code, WeightlineError
 
@@ -66,6 +67,7 @@ async def _place(
         # A server gets ordinary files, and loaders may refuse symbolic links. What takes no link is copied.
         with suppress(OSError):
             os.link(os.path.realpath(local), target)
+            require_same(file, target.stat())
             return file
     digest = hashlib.sha256()
     with target.open("wb") as out:

@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import threading
 import time
 from pathlib import Path
 
@@ -12,6 +13,9 @@ from aiohttp.test_utils import RawTestServer
 from tests.support.origin.stand_in import noise, read_all, write_folder
 from tests.support.publish.model_files import MIB
 from tests.support.publish.publishing import published
+from weightline.publish.checking import run_check
+from weightline.publish.selection import Selection
+from weightline.publish.sources.folder import Folder
 from weightline.publish.upload import upload
 from weightline.records.reasons import WeightlineError
 
@@ -108,3 +112,31 @@ async def test_a_new_hard_link_is_no_change(origin, tmp_path, settled):
             os.link(f"{source}/w", tmp_path / "backup")
 
     assert await published(origin, source, on_progress=link) == {"w": noise(20 * MIB)}
+
+
+@pytest.mark.parametrize("step", ["read", "link"])
+async def test_a_link_that_is_moved_and_moved_back_gives_no_bytes_of_the_other_checkpoint(
+    origin, tmp_path, settled, monkeypatch, step
+):
+    def point_at(name: str) -> None:
+        (tmp_path / "next").symlink_to(name)
+        (tmp_path / "next").replace(tmp_path / "current")
+
+    def while_moved(*arguments):
+        with moving:
+            point_at("other")
+            try:
+                return proper(*arguments)
+            finally:
+                point_at("meant")
+
+    for name in ("meant", "other"):
+        write_folder(tmp_path / name, {"w": noise(MIB, name)})
+    point_at("meant")
+    owner, name = (Folder, "_read") if step == "read" else (os.path, "realpath")
+    proper, moving = getattr(owner, name), threading.RLock()
+    source = Folder(str(tmp_path / "current"), Selection("current"))
+    (file,) = await source.files()
+    monkeypatch.setattr(owner, name, while_moved)
+    with pytest.raises(WeightlineError, match="changed while"):
+        await (source.read(file, 0, MIB) if step == "read" else run_check("true", source, [file], (), print))

@@ -100,8 +100,7 @@ class Folder(Source):
             status = os.stat(full)
             if stat.S_ISREG(status.st_mode):
                 # A program can set the date of modification back, as `cp -a` does, but not that of change.
-                token = f"{status.st_ino}-{status.st_mtime_ns}"
-                yield SourceFile(path, status.st_size, token, touched=status.st_ctime_ns)
+                yield SourceFile(path, status.st_size, _token_of(status), touched=status.st_ctime_ns)
             elif not stat.S_ISDIR(status.st_mode):
                 yield SourceFile(path, 0, problem="is not a regular file; remove or exclude it")
             elif (identity := (status.st_dev, status.st_ino)) in ancestors:
@@ -152,11 +151,22 @@ class Folder(Source):
         try:
             with open(f"{self._root}/{file.path}", "rb", buffering=0) as opened:
                 count = os.preadv(opened.fileno(), [data], start)
+                require_same(file, os.fstat(opened.fileno()))
         except OSError as error:
             raise bad_file(file.path, f"cannot be read: {error.strerror}") from None
         if count != end - start:
             raise changed(file.path)
         return data
+
+
+def require_same(listed: SourceFile, found: os.stat_result) -> None:
+    """A link or a folder on its path may lead elsewhere for a while, which no later listing would show."""
+    if _token_of(found) != listed.token:
+        raise changed(listed.path)
+
+
+def _token_of(status: os.stat_result) -> str:
+    return f"{status.st_ino}-{status.st_mtime_ns}"
 
 
 def _is_hub_cache(folder: Path) -> bool:
