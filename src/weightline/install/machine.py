@@ -18,6 +18,7 @@ from weightline.install import joining
 from weightline.install.addresses import AGENT_PORT, CONTROLLER_PORT, GATEWAY_PORT, Endpoint
 from weightline.net.channel import split_address
 from weightline.net.pki.identity import Credentials
+from weightline.origin.providers import CHECKS_ITSELF
 from weightline.protocol.enrolment import Admission
 from weightline.protocol.known_controllers import KnownControllers
 from weightline.records.names import check_name
@@ -227,8 +228,11 @@ def _accept(agent: AgentConfig, admission: Admission) -> AgentConfig:
         write_secret(path, text.encode(), durable=True)
         return str(path)
 
+    # An operator may have come to this machine before the controllers.
+    distrust = {CHECKS_ITSELF: "false"} if agent.origin.options.get(CHECKS_ITSELF) == "false" else {}
     origin = msgspec.structs.replace(
         admission.origin,
+        options=admission.origin.options | distrust,
         token_file=keep(credentials.folder / "origin-read.token", admission.origin_token),
         ca_file=keep(credentials.folder / "origin-ca.pem", admission.origin_authority),
     )

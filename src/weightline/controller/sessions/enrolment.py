@@ -11,6 +11,7 @@ from weightline.controller.api.inputs import read_body
 from weightline.controller.core import Core
 from weightline.net.pki.authority import Authority, credential_of, read_signing_request
 from weightline.net.pki.identity import Role
+from weightline.origin.providers import CHECKS_ITSELF
 from weightline.protocol.enrolment import AUTHORITY_PATH, ENROLMENT_PATH, Admission, Application, expiry_of
 from weightline.records.commands import EnrolMachine
 from weightline.records.names import check_name
@@ -96,12 +97,17 @@ class _EnrolmentHandler:
             raise WeightlineError(
                 Code.BAD_CONFIG, f"add `agent_origin` (read-only) to the configuration of {config.name}"
             )
+        # Only the controller's own table can vouch for the store, but either can doubt it.
+        options = {name: value for name, value in config.origin.options.items() if name == CHECKS_ITSELF}
+        options |= {
+            name: value for name, value in origin.options.items() if (name, value) != (CHECKS_ITSELF, "true")
+        }
         return Admission(
             certificate=certificate,
             authority=self._authority.trusted.decode(),
             controllers=tuple(member.address for member in members),
             api=tuple(member.api for member in members),
-            origin=msgspec.structs.replace(origin, token_file=None, ca_file=None),
+            origin=msgspec.structs.replace(origin, token_file=None, ca_file=None, options=options),
             origin_token=origin_token,
             origin_authority=origin.ca_file and Path(origin.ca_file).read_text(),
         )
