@@ -41,22 +41,3 @@ async def read_sources(client: AsyncClient, pod: Pod) -> Sources:
             if source and source.driver == DRIVER:
                 sources[namespace, wanted.claimName] = source
     return sources
-
-
-class ClaimedVolumes:
-    """The same for all Pods, from a watch of the PersistentVolumes."""
-
-    def __init__(self) -> None:
-        self.sources: dict[tuple[str, str], CSIVolumeSource] = {}
-        self._holders: dict[tuple[str, str], str | None] = {}
-
-    def set(self, volume: PersistentVolume) -> None:
-        self.remove("", volume.metadata.uid)
-        claim, source = volume.spec.claimRef, volume.spec.csi
-        if claim and source and source.driver == DRIVER and volume.status.phase not in ("Released", "Failed"):
-            key = claim.namespace or "", claim.name or ""
-            self.sources[key], self._holders[key] = source, volume.metadata.uid
-
-    def remove(self, name: str, uid: str | None) -> None:
-        for key in [key for key, holder in self._holders.items() if holder == uid]:
-            del self.sources[key], self._holders[key]

@@ -28,7 +28,7 @@ ENROLLED_LABEL = "weightline/enrolled"
 NOT_READY_TAINT = "weightline/not-ready"
 """A node pool can give it to new Nodes. The gate controller removes it once they can mount."""
 CORDONED_TAINT = "weightline/cordoned"
-"""The gate controller keeps it on the Nodes whose machines are cordoned or draining."""
+"""The gate controller keeps it on the Nodes whose machines are cordoned, draining, dead or have no store."""
 RENAMED_GPUS: set[str] = set()
 """Further resources that quotas count as GPUs. A process sets them as it starts."""
 _is_gpu = re.compile(r".*/gpu|gpu\.intel\.com/(i915|xe)").fullmatch

@@ -159,7 +159,8 @@ class KubernetesView(View):
     `with_gpus` lists the UIDs of the Pods on nodes whose starts count GPUs. `wrong_bytes` has, by machine,
     the versions whose copies are known to be wrong, and not merely missing from its store. `needs` has the
     versions that Pods name, or null until every controller has been upgraded. `cordoned` lists the nodes that
-    are cordoned or draining, and `awaited_at` has the host of each silent node that is not yet dead.
+    take no new Pods, and `failed_stores` those of them whose store gives only errors. `awaited_at` has the
+    host of each silent node that is not yet dead.
     """
 
     allowed: dict[str, tuple[str, ...]]
@@ -179,3 +180,4 @@ class KubernetesView(View):
     needs: PodNeeds | None = None
     cordoned: tuple[str, ...] = ()
     awaited_at: dict[str, str] = {}
+    failed_stores: tuple[str, ...] = ()

@@ -70,3 +70,17 @@ async def test_a_pod_that_waits_for_a_shared_file_has_room_and_stays(monkeypatch
         evicting.set_pod(msgspec.convert({"metadata": {"name": uid, "uid": uid}, "spec": spec}, Pod))
     await evicting.evict(KubernetesView({}, {}, (), (), (), {}, roomless=dict.fromkeys(uids, "m0")))
     assert [call.kwargs["name"] for call in connection.client.create.call_args_list] == ["stuck"]
+
+
+async def test_only_a_pod_that_never_started_leaves_a_node_whose_store_has_failed(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    connection, calls = AsyncMock(), Mock()
+    monkeypatch.setattr(evictions, "ROOM_WAIT_S", 0)
+    calls.progress.return_value = PodStarts({}, {})
+    evicting = evictions.Evictions(connection, calls, lambda _: None)
+    for phase, node in ("Pending", "m0"), ("Running", "m0"), ("Pending", "m1"):
+        about, spec = dict.fromkeys(("name", "uid"), f"{phase}-{node}"), pod_spec("m:1", nodeName=node)
+        evicting.set_pod(msgspec.convert({"metadata": about, "spec": spec, "status": {"phase": phase}}, Pod))
+    await evicting.evict(KubernetesView({}, {}, (), (), (), {}, failed_stores=("m0",)))
+    assert [call.kwargs["name"] for call in connection.client.create.call_args_list] == ["Pending-m0"]

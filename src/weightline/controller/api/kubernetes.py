@@ -55,6 +55,10 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
     heard = (name for name in nodes if presence(name) is not Presence.SILENT)
     reports = list(filter(None, map(api.core.telemetry.reports.get, heard)))
     silent = tuple(name for name in nodes if presence(name) is Presence.SILENT)
+    failed = tuple(filter(state.store_failure, nodes))
+    off = (
+        name for name in nodes if state.machines[name].duty is not Duty.ACTIVE or state.machines[name].dead
+    )
     return pods.KubernetesView(
         allowed=state.pod_access.allowed if confirmed else {},
         nodes=nodes,
@@ -71,7 +75,8 @@ async def read_for_gate(api: Api) -> pods.KubernetesView:
         with_gpus=tuple(uid for uid, s in starts.items() if s.spec.charged_gpus and not is_steered(s)),
         wrong_bytes={report.machine: report.wrong_bytes for report in reports if report.wrong_bytes},
         needs=state.pod_needs,
-        cordoned=tuple(name for name in nodes if state.machines[name].duty is not Duty.ACTIVE),
+        cordoned=tuple(sorted({*off, *failed})),
+        failed_stores=failed,
         awaited_at={
             name: split_address(state.machines[name].spec.peer_address)[0]
             for name in silent

@@ -32,6 +32,7 @@ class _Bound:
     node: str
     gpus: int
     has_start: bool
+    mounts_a_copy: bool
 
 
 @dataclass(slots=True)
@@ -129,11 +130,13 @@ class Cluster:
         uid, phase = owner_of(pod).uid, pod.status.phase if pod.status else None
         if not pod.spec.nodeName or has_ended(pod):
             return self.remove_pod(uid)
+        if uid in self._bound and not self._bound[uid].mounts_a_copy and mounts_a_copy(pod):
+            self.remove_pod(uid)  # The volume behind its claim has only now been seen.
         if uid not in self._bound and (
             (gpus := gpus_of(pod)) or gpu_shares_of(pod) or pod.spec.resourceClaims
         ):
             ours = mounts_a_copy(pod)
-            self._bound[uid] = _Bound(pod.spec.nodeName, gpus, ours)
+            self._bound[uid] = _Bound(pod.spec.nodeName, gpus, ours, ours)
             self._count(self._bound[uid], 1)
             if ours:
                 self.mounting.add(uid)

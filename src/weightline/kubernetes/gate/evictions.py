@@ -1,4 +1,4 @@
-"""Takes Pods off damaged copies, and off nodes that have no disk room for them.
+"""Takes Pods off damaged copies, and off nodes whose disks cannot take their copies.
 
 No container can start on a damaged copy, and it is repaired only once no Pod on its node has it mounted.
 """
@@ -32,7 +32,7 @@ CIRCLE_S = 5.0
 READY_WAIT_S = 900.0
 """How long a budget counts on a Pod that is not healthy, which may itself be waiting for another."""
 ROOM_WAIT_S = 300.0
-"""How long a Pod may hold GPUs on a node that has no disk room for it."""
+"""How long a Pod may hold GPUs on a node that has no disk room for it, or whose store has failed."""
 _HELD_BY_A_BUDGET = (429, 500)
 """The second is for a Pod that has two."""
 
@@ -114,11 +114,19 @@ class Evictions:
     async def _evict_the_roomless(self, view: KubernetesView) -> None:
         now, before = time.monotonic(), self._roomless_since
         here = (uid for uid, machine in view.roomless.items() if self._is_on(uid, machine))
-        stuck = {uid: self._pods[uid] for uid in here if gpus_of(self._pods[uid])}
+        failed = {*view.failed_stores}
+        pending = (uid for uid, pod in self._pods.items() if _phase(pod) == "Pending") if failed else ()
+        storeless = {uid for uid in pending if machine_name(self._pods[uid].spec.nodeName or "") in failed}
+        stuck = {uid: self._pods[uid] for uid in (*here, *storeless) if gpus_of(self._pods[uid])}
         self._roomless_since = {uid: before.get(uid, now) for uid in stuck}
         overdue = [uid for uid in stuck if now - self._roomless_since[uid] >= ROOM_WAIT_S][:MAX_PODS_A_CALL]
         for owner in [owner_of(stuck[uid]) for uid in await self._without_a_start(overdue)]:
-            why = f"its node has had no disk room for its copy for {ROOM_WAIT_S:g} s [{Code.NO_DISK_SPACE}]"
+            lack, code = (
+                ("working store", Code.DISK_ERROR)
+                if owner.uid in storeless
+                else ("disk room", Code.NO_DISK_SPACE)
+            )
+            why = f"its node has had no {lack} for its copy for {ROOM_WAIT_S:g} s [{code}]"
             try:
                 await self._ask_to_evict(owner)
             except HTTPError as error:

@@ -8,12 +8,12 @@ import time
 from pathlib import Path
 
 from lightkube import ALL_NS
+from lightkube.models.core_v1 import CSIVolumeSource
 from msgspec.structs import replace
 
 from weightline.client import Client
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.kubernetes.api import kube_config
-from weightline.kubernetes.claims import ClaimedVolumes, resolved
 from weightline.kubernetes.gate import settings
 from weightline.kubernetes.gate.cluster import Cluster
 from weightline.kubernetes.gate.election import Election
@@ -23,6 +23,7 @@ from weightline.kubernetes.gate.steering import Steering
 from weightline.kubernetes.gate.telling import keep_telling
 from weightline.kubernetes.gate.transport import Connection
 from weightline.kubernetes.gate.upkeep import Upkeep
+from weightline.kubernetes.gate.volumes import ClaimedVolumes
 from weightline.kubernetes.gate.watching import follow
 from weightline.kubernetes.objects import Node, PersistentVolume, Pod
 from weightline.records.reasons import WeightlineError
@@ -42,7 +43,8 @@ class GateController:
         self._kube = kube = connection.client
         self._calls = KubernetesCalls(client)
         self._election = Election(kube, lease_namespace or kube.namespace or "default")
-        self._cluster, self._claimed = Cluster(), ClaimedVolumes()
+        self._cluster, self._claimed = Cluster(), ClaimedVolumes(self._set_pod)
+        self._volumes_listed, self._pods_listed = asyncio.Event(), asyncio.Event()
         self._steering = Steering(connection, self._calls, self._cluster, lambda: self._settings)
         self._cluster.on_gpus_freed = self._steering.free_gpus_of
         self._evictions = Evictions(
@@ -55,15 +57,16 @@ class GateController:
         gc.set_threshold(50_000, 20, 100)
         # Calls to the controllers run on threads, which would wait 5 ms for the interpreter at each step.
         sys.setswitchinterval(0.0005)
-        kube, nodes, volumes, pods = self._kube, asyncio.Event(), asyncio.Event(), asyncio.Event()
+        kube, claimed = self._kube, self._claimed
+        nodes, volumes, pods = asyncio.Event(), self._volumes_listed, self._pods_listed
         async with kube, asyncio.TaskGroup() as tasks:
             tasks.create_task(self._reload_settings())
             tasks.create_task(follow(kube, Node, self._cluster.set_node, self._remove_node, nodes))
             tasks.create_task(
-                follow(kube, PersistentVolume, self._claimed.set, self._claimed.remove, volumes)
+                follow(kube, PersistentVolume, claimed.set_volume, claimed.remove_volume, volumes)
             )
             await volumes.wait()
-            tasks.create_task(follow(kube, Pod, self._set_pod, self._remove_pod, pods, namespace=ALL_NS))
+            tasks.create_task(follow(kube, Pod, claimed.set_pod, self._remove_pod, pods, namespace=ALL_NS))
             # With half a list, it would forget machines and cancel starts.
             await nodes.wait()
             await pods.wait()
@@ -81,6 +84,7 @@ class GateController:
             self._evictions,
             lambda: self._settings,
             self._enrolment.is_asking,
+            lambda: self._pods_listed.is_set() and self._volumes_listed.is_set(),
         )
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -112,13 +116,14 @@ class GateController:
                 # The change that cannot be read may have been a withdrawal.
                 self._settings, complaint = replace(self._settings, allowed_versions={}), str(error)
 
-    def _set_pod(self, pod: Pod) -> None:
-        self._cluster.set_pod(pod := resolved(pod, self._claimed.sources))
-        self._cluster.versions.set_pod(pod, time.monotonic())
+    def _set_pod(self, pod: Pod, sources: list[CSIVolumeSource]) -> None:
+        self._cluster.set_pod(pod)
+        self._cluster.versions.set_pod(pod, sources, time.monotonic())
         self._steering.set_pod(pod)
         self._evictions.set_pod(pod)
 
     def _remove_pod(self, name: str, uid: str) -> None:
+        self._claimed.remove_pod(uid)
         self._cluster.remove_pod(uid)
         self._cluster.versions.remove_pod(uid, time.monotonic())
         self._steering.remove_pod(uid)

@@ -61,6 +61,7 @@ class Upkeep:
         evictions: Evictions,
         settings: Callable[[], Settings],
         is_asking_to_enrol: Callable[[str], bool],
+        sees_all_pods: Callable[[], bool] = lambda: True,
     ) -> None:
         self._kube = kube
         self._calls = calls
@@ -69,6 +70,7 @@ class Upkeep:
         self._evictions = evictions
         self._settings = settings
         self._is_asking_to_enrol = is_asking_to_enrol
+        self._sees_all_pods = sees_all_pods
         self._described: dict[str, Node | None] | None = None
         """What the catalog has, for each machine that is a Kubernetes node."""
         self._digests: dict[str, str] = {}
@@ -145,7 +147,8 @@ class Upkeep:
         await self._evictions.evict(view)
 
     async def _describe_needs(self, view: KubernetesView) -> None:
-        if view.needs:
+        """While a watch is broken it says nothing, so no version that a Pod may mount is purged."""
+        if view.needs and self._sees_all_pods():
             access = PodAccess(self._settings().allowed_versions)
             if (needs := self._cluster.versions.update(view.needs, access, time.monotonic())) != view.needs:
                 telling = asyncio.to_thread(self._calls.describe_needs, needs)

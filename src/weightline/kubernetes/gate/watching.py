@@ -40,7 +40,10 @@ async def follow(
     listed: asyncio.Event,
     **scope: Any,
 ) -> None:
-    """Lists and then watches, for ever. `remove` gets the name and UID, also of what went during a gap."""
+    """Lists and then watches, for ever. `remove` gets the name and UID, also of what went during a gap.
+
+    `listed` is set while it is following, and clear from a failure until it has listed them again.
+    """
     info, names = api_info(kind), dict[str, str]()
     parts = [(each.encode_name, Raw, Raw()) for each in structs.fields(kind) if each.name != "metadata"]
     undecoded: Any = defstruct(
@@ -75,5 +78,6 @@ async def follow(
                 else:
                     take(each)
         except (HTTPError, DecodeError) as error:
+            listed.clear()
             log.warning("cannot follow %s, and will list them again: %r", info.plural, error)
             await asyncio.sleep(RETRY_S)

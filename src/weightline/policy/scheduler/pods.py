@@ -37,7 +37,7 @@ class Pods:
             self._starts.stop(known)  # The Pod's rank has changed.
         try:
             spec = self._accepted(request)
-            self._check_quota(spec, spec.charged_gpus)
+            self._check_quota(spec, None)
         except WeightlineError as error:
             return self._starts.refuse(_as_pod(request.spec), error.reason, request.owner)
         self._planner.requested(spec, 1, self._cache.now)
@@ -76,7 +76,7 @@ class Pods:
             message = f"machine {machine.name} is drained; delete this Pod, or run `weightline uncordon`"
             raise WeightlineError(Code.CONFLICT, message)
         # Only its node can tell which GPUs it has claimed through DRA.
-        self._check_quota(spec, max(0, spec.charged_gpus - (known.spec.charged_gpus if known else 0)))
+        self._check_quota(spec, known.spec if known else None)
         if known is None:
             self._planner.requested(spec, 1, cache.now)
         start = known or self._starts.new(spec, owner=request.owner)
@@ -124,8 +124,12 @@ class Pods:
             if reason and start.state is State.QUEUED:
                 self._cache.end(start, State.FAILED, reason)
 
-    def _check_quota(self, spec: StartSpec, more_gpus: int) -> None:
-        for team in owners_of(spec, self._cache.state.teams):
+    def _check_quota(self, spec: StartSpec, counted: StartSpec | None) -> None:
+        """`counted` is what the Pod was steered with, which may have been another team's version."""
+        teams = self._cache.state.teams
+        for team in owners_of(spec, teams):
+            is_counted = counted and team in owners_of(counted, teams)
+            more_gpus = spec.charged_gpus - (counted.charged_gpus if counted and is_counted else 0)
             gpus = max(0, more_gpus - self._cache.state.quotas.shared_gpus(team, spec))
             if reason := self._starts.within_quota(replace(spec, gpus=gpus, team=team), 1)[1]:
                 raise WeightlineError.of(reason)

@@ -205,6 +205,17 @@ def test_a_pod_beyond_it_keeps_its_gate_and_gets_no_volume():
     assert fleet.submit(commands.ClaimPod("k0", second)).refusal is None
 
 
+def test_a_pod_that_was_steered_with_nobodys_version_is_counted_on_its_node():
+    fleet = with_quota(4, 0, 16)
+    fleet.spec = replace(fleet.spec, kubernetes=True)
+    fleet.join("k0")
+    fleet.submit(commands.DescribeNodes({"k0": Node("uid", 16)}))
+    fleet.submit(commands.AllowVersions(PodAccess({"space": ("*",)})))
+    steered, bound = (PodRequest(Owner("space", "a", "a"), StartSpec(name, 8)) for name in ("a:1", "t/a:1"))
+    assert fleet.submit(commands.SteerPods((steered,))).starts[0].state is State.QUEUED
+    assert fleet.submit(commands.ClaimPod("k0", bound)).refusal.cause == "over_quota"
+
+
 def restored_at_the_quota(replicas: int) -> QueueFleet:
     fleet = with_quota(2)
     fleet.deploy(CHAT, StartSpec("t/a:1"), replicas)
