@@ -448,6 +448,8 @@ class FakeAgent:
             assert files and {*files.values()} <= {*map(self.disk.find, event.sound)}, "given unchecked"
         if wanted.goal is Goal.LOADED:
             self._assert_carried_rightly(files, self._asked_at[order.start_id, wanted.key])
+            busy = (key for key, each in loads.items() if each.step not in (each.asked.goal, Step.GONE))
+            assert {*busy} <= {wanted.key}, "a hook waits in the keeper, where its check grows old"
         load = loads[wanted.key] = loads.pop(wanted.key, None) or ServerLoad(wanted, files, False)
         load.asked, load.unconfirmed, load.reason = wanted, order.unconfirmed, load.reason or order.failure
         assert order.unconfirmed or not self._old_rot(order.start_id, wanted.key), "given on rot"

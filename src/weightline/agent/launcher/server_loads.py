@@ -78,7 +78,7 @@ class ServerLoads:
         self._emit = emit
         self._id = launched.start.name
         self._turn = max((request["turn"] for request in keeper.notes.requests.values()), default=0)
-        self._open: dict[LoadKey, Load | None] = dict.fromkeys(keeper.notes.requests)
+        self._open: dict[LoadKey, events.LoadMoved | None] = dict.fromkeys(keeper.notes.requests)
         """What was last said of each load that has yet to reach its goal."""
         self._unprobed: dict[LoadKey, float] = {}
         """Reloads that the keeper has finished, and since when. They count once the server is ready again."""
@@ -265,15 +265,16 @@ class ServerLoads:
         return Load(*key, step, reason)
 
     def _say(self, load: Load) -> None:
-        if load.key not in self._open or self._open[load.key] == load:
+        news = events.LoadMoved(self._id, load, self._keeper.notes.stage_of(load.key) == Stage.FREEING)
+        if load.key not in self._open or self._open[load.key] == news:
             return
-        self._open[load.key] = load
+        self._open[load.key] = news
         if load.step in (Step.GONE, self._keeper.notes.requests[load.key]["goal"]):
             del self._open[load.key]
         if load.step is Step.GONE and load.key in self._keeper.notes.unread:
             self.release_reads(load.key)
         if load.serial != FIRST_LOAD:
-            self._emit(events.LoadMoved(self._id, load))
+            self._emit(news)
         elif load.reason:
             self._emit(events.ServerTrouble(self._id, load.reason, fatal=True))
 

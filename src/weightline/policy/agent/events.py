@@ -350,6 +350,8 @@ class PrivateCopyFreed(Data):
 class LoadMoved(Data):
     start_id: str
     load: Load
+    is_freeing: bool = False
+    """Its hook has ended, and the keeper turns to other loads until the server has let go of the copy."""
 
 
 class Prestarted(Data):
@@ -441,7 +443,7 @@ class MountStrayed(Data):
 
 
 class CopyMissed(Data):
-    """The folder of a copy that a Pod has mounted was not in the store a moment ago."""
+    """A moment ago, a Pod's folder was not in the store, or the disk beneath a private copy was wrong."""
 
     version: str
 

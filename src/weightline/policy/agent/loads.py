@@ -2,7 +2,8 @@
 
 Each load is a `Hold` of its own, so its copy is fetched, checked, pinned, locked and read beneath just as a
 start's is. It is WAITING until its first check, STARTING from its mount, READY once it may be used, and
-STOPPING until no process has its files. Its hook, like a launch, directly follows a check.
+STOPPING until no process has its files. Its hook, like a launch, directly follows a check. So loads wait for
+their turn here, and never in the keeper.
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -56,6 +57,7 @@ class Loads:
             hold.unconfirmed = [hold.version] if each.unconfirmed else []
             hold.reading = server.reading
             self._holds[hold.start.name] = hold
+            server.with_keeper.add(hold)
             self.moved(LoadMoved(server.start.name, Load(*hold.key, each.step, each.reason)))
 
     def obey(self, orders: Orders) -> None:
@@ -115,7 +117,8 @@ class Loads:
         hold.private_bytes = private_bytes
         if hold.phase is Phase.WAITING and hold.server.reading:
             hold.phase, hold.unconfirmed, hold.reading = Phase.STARTING, unread, hold.server.reading
-            self._ask(hold, Goal.LOADED if _may_load(hold) and not unread else Goal.STAGED)
+            is_next = _may_load(hold) and not (unread or any(x.due for x in hold.server.loads.values()))
+            self._ask(hold, Goal.LOADED if is_next else Goal.STAGED)
         elif hold.due and _may_load(hold):
             self._ask(hold, Goal.LOADED)
 
@@ -124,6 +127,8 @@ class Loads:
         if server is None or (hold := server.loads.get(load.key)) is None or hold.phase not in ALIVE:
             return
         hold.step = max(hold.step, load.step, key=_STEPS.index)
+        if event.is_freeing or hold.step not in _ONCE_ASKED.values():
+            server.with_keeper.discard(hold)
         if load.reason and load.reason.cause == STILL_IN_USE:
             hold.trouble = load.reason
             # Any other server is its owner's to stop.
@@ -188,6 +193,7 @@ class Loads:
     def _ask(self, hold: LoadHold, goal: Goal) -> None:
         hold.asked, hold.step, hold.due = goal, _ONCE_ASKED[goal], False
         hold.turn = next(self._turns)
+        hold.server.with_keeper.add(hold)
         facts = bool(hold.unconfirmed), hold.failure, bool(hold.private_bytes)
         wanted = Wanted(*hold.key, goal, hold.awaits_head)
         self._actions_due.add(MoveLoad(hold.server.start.name, wanted, *facts))
@@ -212,6 +218,7 @@ class Loads:
             hold.phase, hold.step, hold.reason, hold.trouble = Phase.EXITED, step, None, None
             hold.due = hold.is_in_line = False
             self._holds.pop(hold.start.name, None)
+            hold.server.with_keeper.discard(hold)
         if hold.is_ordered:
             return
         del hold.server.loads[hold.key]
@@ -261,7 +268,9 @@ def _may_load(hold: LoadHold) -> bool:
     server = hold.server
     if hold.goal is not Goal.LOADED or hold.is_begun or hold.phase is not Phase.STARTING:
         return False
-    # An attachment that is on its way out is no obstacle, since the keeper takes requests in order.
+    if any(other is not hold for other in server.with_keeper):
+        return False
+    # An attachment that is on its way out is no obstacle once its hook has run.
     in_the_way = (Phase.STARTING,) if hold.key[0] == MAIN else UP
     namesakes = (other for key, other in server.loads.items() if key[0] == hold.key[0])
     return (

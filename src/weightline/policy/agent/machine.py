@@ -18,7 +18,7 @@ from weightline.policy.agent.holdings import PINNING, Holdings
 from weightline.policy.agent.layout import DiskBudget
 from weightline.policy.agent.memory import Memory, Priorities
 from weightline.policy.agent.needs import Needs
-from weightline.policy.agent.pins import UNLAUNCHED, Hold, Pin
+from weightline.policy.agent.pins import UNLAUNCHED, Hold, LoadHold, Pin
 from weightline.policy.agent.store import GUIDANCE_WAIT_S, Condition, Store
 from weightline.policy.agent.verifier import Verifier
 from weightline.policy.agent.wishes import Wishes
@@ -531,10 +531,15 @@ class AgentState:
         """The sets of versions that are to be verified, each in one pass that satisfies all its pins."""
         due: dict[tuple[str, ...], tuple[Loading, Hold]] = {}
         # A mounted copy's own manifest was compared with the saved one before its mount.
-        mounted, self._to_check = self._container_checks.pins(), {}
+        mounted, self._to_check, with_turn = self._container_checks.pins(), {}, set[Hold]()
         for pin in dict.fromkeys((*self._with_manifests(hold.pin for hold in holds), *mounted)):
             self._to_check.setdefault(pin.versions, []).append(hold := self.holdings.holds[pin.id])
             if not (self._beneath.to_read_first(hold, now) or self._beneath.puts_off_check(hold)):
+                if isinstance(hold, LoadHold) and hold.due:
+                    # A keeper runs one hook at a time, so any further check would be old by its turn.
+                    if hold.server in with_turn:
+                        continue
+                    with_turn.add(hold.server)
                 loading, first = due.get(pin.versions, (Loading.EARLY, hold))
                 first = hold if hold.began_at < first.began_at else first
                 due[pin.versions] = max(self._loading(hold), loading), first

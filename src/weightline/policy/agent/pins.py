@@ -78,6 +78,8 @@ class Hold:
     private_bytes: int = 0
     """The memory of its server's private copy, if that was launched before the write-back."""
     loads: "dict[LoadKey, LoadHold]" = field(default_factory=dict)
+    with_keeper: "set[LoadHold]" = field(default_factory=set)
+    """The loads for which its keeper has yet to finish a mount or a hook."""
     blamed: tuple[Load, ...] = ()
     """The attachments over which its server has ended."""
     prestart: Prestart | None = None

@@ -50,6 +50,46 @@ def test_an_attachment_stays_pinned_until_the_server_has_let_go_even_if_the_agen
     assert not scene.holding(start).loads and not scene.agent.servers[start].loads
 
 
+@pytest.mark.parametrize("name", ["b", MAIN])
+@pytest.mark.parametrize("ahead", [Goal.LOADED, Goal.GONE])
+def test_a_copy_that_is_damaged_while_another_hook_runs_is_not_loaded(name, ahead):
+    start = serving(scene := Scene())
+    order(scene, start, "a", ADAPTER)
+    if ahead is Goal.GONE:
+        scene.settle()
+        order(scene, start, "a", ADAPTER, Goal.GONE)
+    scene.settle(without_hooks(scene))
+    wanted = order(scene, start, name, NEW)
+    scene.settle(without_hooks(scene))
+    scene.agent.corrupt("new")
+    scene.settle()
+    assert (start, wanted) not in scene.agent.hooks and load_of(scene, start, wanted).step is Step.GONE
+
+
+def test_a_detached_copy_that_is_still_in_use_holds_up_no_hook():
+    start = serving(scene := Scene())
+    old = order(scene, start, "a", ADAPTER)
+    scene.settle()
+    order(scene, start, "a", ADAPTER, Goal.GONE)
+    new = order(scene, start, "a", LARGE, serial=2)
+    scene.settle(without_hooks(scene))
+    loads = scene.agent.servers[start].loads
+    loads[old.key].step, loads[new.key].step = Step.GONE, Step.STAGED
+    scene.agent.tell(events.LoadMoved(start, Load(*new.key, Step.STAGED)))
+    scene.agent.tell(events.LoadMoved(start, Load(*old.key, Step.UNLOADING), is_freeing=True))
+    scene.settle()
+    assert (load_of(scene, start, old).step, load_of(scene, start, new).step) == (Step.UNLOADING, Step.LOADED)
+
+
+def test_many_attachments_are_each_checked_for_their_own_hook_and_not_for_every_other():
+    start = serving(scene := Scene())
+    for number in range(20):
+        order(scene, start, f"a{number}", manifest_of(f"a:{number}", **{f"small{number}": 100}))
+    scene.settle()
+    assert len(scene.agent.hooks) == 20
+    assert max(scene.agent.hashed.count(f"small{number}") for number in range(20)) <= 4
+
+
 def test_orders_that_leave_a_load_out_drop_it_only_if_its_hook_has_not_begun():
     start = serving(scene := Scene())
     kept = order(scene, start, "a", ADAPTER)

@@ -140,7 +140,7 @@ def test_the_attachment_in_whose_hook_it_ended_is_blamed_and_not_given_to_it_aga
     scene.attachments[name] = Wanted("first", "lora:1", 1), Wanted("next", "lora:1", 2)
     scene.send_orders()
     scene.settle(lambda: [*agent.disk_chores(), *agent.fetch_chores(), *agent.read_chores()])
-    assert [load.step for load in scene.holding(name).loads] == [Step.LOADING] * 2
+    assert [load.step for load in scene.holding(name).loads] == [Step.LOADING, Step.WAITING]
     agent.end_server(name)
     tick(scene, 2)
     scene.settle()
