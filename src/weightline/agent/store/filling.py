@@ -29,6 +29,7 @@ from weightline.policy.agent.disk_usage import MIN_MAPPED_BYTES
 from weightline.policy.agent.events import Fetched, Stamps
 from weightline.policy.footprint import SMALL_FILE_BYTES, stored_list_bytes
 from weightline.records.manifests import FileEntry
+from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Phase
 from weightline.transfer.service import Transfers
 
@@ -45,6 +46,7 @@ LEAST_BACKLOG_BYTES = 8 * 1024 * 1024
 MIN_ALLOCATED_BYTES = 8 * 1024 * 1024
 START_MAPPER_AFTER_S = 0.2
 """The first bytes of a fetch come before it. Like a keeper, it may wait for half of a long one."""
+_AWAITS_ROOM = Reason(Code.STALLED, "its room is being made")
 
 T = TypeVar("T")
 
@@ -95,7 +97,8 @@ class Filling:
         if self._fetch and not self._copying:
             return self._fetch.work()
         done = min(self._done_bytes, self._total_bytes)
-        return CopyWork(self.order.manifest.version, Phase.FETCHING, done, self._total_bytes)
+        reason = _AWAITS_ROOM if self.head_start and self.head_start.is_waiting else None
+        return CopyWork(self.order.manifest.version, Phase.FETCHING, done, self._total_bytes, reason=reason)
 
     @property
     def found_bytes(self) -> int:

@@ -23,6 +23,8 @@ class HeadStart:
 
     def __init__(self, root: Path, room_bytes: int) -> None:
         self.allowance = Allowance(0)
+        self.is_waiting = False
+        """Nothing can be written until there is room."""
         self._root = root
         self._room_bytes = room_bytes
         self._nameless: dict[str, Lease] = {}
@@ -58,7 +60,9 @@ class HeadStart:
             self._given.set()
 
     async def wait(self) -> None:
+        self.is_waiting = True
         await self._given.wait()
+        self.is_waiting = False
         if self._failure:
             raise self._failure
 
