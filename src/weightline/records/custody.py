@@ -81,7 +81,7 @@ class CustodyOrders(Data):
     room_bytes: int = 0
     """The size of the largest version that this site knows."""
     thin: tuple[str, ...] = ()
-    """Those of `guarded` that may go after a look at the origin, while the orders are recent."""
+    """Those of `guarded` that have a custodian who could read its copy for them."""
     broken: tuple[str, ...] = ()
     """The origin is known to have lost or damaged these, which a look might not show."""
     by_rule: tuple[str, ...] = ()

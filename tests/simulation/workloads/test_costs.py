@@ -44,7 +44,9 @@ def full_disks(holders, *events, disk_bytes_per_s=20 * MB, evidence="read"):
         (1, "read", 20.7, 1),
         (1, "hash", 10.4, 0),
         (1, "look", 10.4, 0),
-        (2, "read", 10.4, 0),
+        (2, "read", 13.9, 0.345),  # The other custodian's read ends first, and the head start hides 2 s.
+        (2, "hash", 10.4, 0),
+        (2, "look", 10.4, 0),
         (5, "read", 10.4, 0),
     ],
 )

@@ -321,7 +321,7 @@ class World(Cluster):
     def check(self) -> None:
         """No file's last bytes go while the origin lacks it, nor without a recent read even if it has it."""
         live = [each.manifest for each in self.records.values() if not each.purged]
-        whole, listed, rotten = set(), set(), set()
+        whole, listed, harmed = set(), set(), Counter[tuple[str, str]]()
         for name, node in self.nodes.items():
             own = {
                 file.content.digest
@@ -330,10 +330,10 @@ class World(Cluster):
             }
             whole |= own
             listed |= own & {f.digest for m in live if m.version in node.held for f in m.files}
-            # The one excuse: a custodian's copy has rotted since its last read.
-            rotten |= {
-                f.digest for v in self.state.custody_on[name] for f in self.models[v].files
-            } - own & self.harmed[name]
+            in_custody = ((v, f.digest) for v in self.state.custody_on[name] for f in self.models[v].files)
+            harmed.update(each for each in in_custody if each[1] in self.harmed[name] - own)
+        # The manual's limit: a full set of custodians lets copies go with no check, so all of it can fail.
+        rotten = {digest for (_, digest), count in harmed.items() if count >= CUSTODIANS}
         needed = {file.digest for manifest in live for file in manifest.files}
         self.excuse([FILES[digest] for digest in rotten])
         is_going = any(node.agent.state.store._stages.removals for node in self.nodes.values())

@@ -79,14 +79,35 @@ def test_any_other_copy_goes_at_once_even_with_the_origin_away():
 
 @pytest.mark.parametrize("count", [2, 3])
 @pytest.mark.parametrize("is_away", [False, True])
-def test_beside_another_custodian_a_look_at_the_origin_is_enough_or_else_that_ones_read(count, is_away):
+def test_beside_another_custodian_the_origins_proof_is_enough_or_else_that_ones_read(count, is_away):
     cluster = holding(count)
     cluster.run(70)
     cluster.origin_is_away, leaver = is_away, cluster.custodians("old:1")[0]
     assert runs(cluster, "huge:1", leaver)
-    assert len(readers(cluster)) == is_away and leaver not in readers(cluster) and not cluster.origin_reads
-    assert cluster.origin_looks == [(leaver, "old:1")] * (not is_away)
+    assert len(readers(cluster)) == is_away and leaver not in readers(cluster) and not cluster.origin_looks
+    assert cluster.origin_reads == [(leaver, "old:1")] * (not is_away)
     assert cluster.custodians("old:1") == cluster.holders("old:1")
+
+
+@pytest.mark.parametrize("count", [2, 3])
+@pytest.mark.parametrize("others_rot", [False, True])
+def test_while_the_origin_hashes_a_copy_goes_only_once_a_custodian_has_found_its_own_right(count, others_rot):
+    cluster = holding(count)
+    cluster.run(70)
+    leaver, *others = cluster.custodians("old:1")
+    for name in others if others_rot else ():
+        cluster.nodes[name].agent.rot_beneath("old")
+    looks = cluster.nodes[leaver].agent.only_looked_for
+    cluster.answer = lambda name: "old:1" in looks and Cluster.answer(cluster, name)
+    assert runs(cluster, "huge:1", leaver, 1.5) or others_rot
+    assert survives(cluster) and readers(cluster)
+
+
+def test_a_loss_that_the_proof_finds_fails_no_start_while_a_custodian_can_read_its_copy():
+    cluster = holding(2)
+    cluster.run(70)
+    cluster.lost.add("old")
+    assert runs(cluster, "huge:1", "m0", 2) and readers(cluster) == ["m1"]
 
 
 def test_a_holder_that_takes_over_custody_reads_its_copy():
@@ -169,12 +190,13 @@ def test_no_earlier_read_stands_in_for_an_origin_that_is_away():
     assert survives(cluster) and cluster.nodes["m1"].agent.state.store.damaged_files
 
 
-def test_of_custodians_that_all_need_the_room_only_the_last_reads_the_origin():
+def test_custodians_that_all_need_the_room_go_each_on_a_proof_of_its_own():
     cluster = holding(5)
     starts = [cluster.start("huge:1", name) for name in cluster.nodes]
     cluster.run(2)
     assert {cluster.latest(start).state for start in starts} == {State.RUNNING}
-    assert len(cluster.origin_reads) == 1 and not cluster.state.custody.get("old:1")
+    assert len({*cluster.origin_reads}) == len(cluster.origin_reads) == 3
+    assert not cluster.state.custody.get("old:1")
 
 
 def test_and_that_one_stays_if_the_origin_has_lost_a_file():

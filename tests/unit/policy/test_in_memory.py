@@ -347,6 +347,21 @@ def test_the_base_and_delta_of_a_release_outlast_a_loss_that_nobody_knows_of(lat
     assert is_made_after_a_reboot(cluster, "hot:1")
 
 
+@pytest.mark.parametrize("why", ["a purge", "a start"])
+def test_the_base_of_a_release_that_has_left_memory_goes_only_once_the_origin_has_hashed_that(why):
+    cluster = Releases(1, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
+    for number in range(5):
+        cluster.cache(f"hot:{number}", "m0")
+    assert "hot:1" in cluster.state.inventories["m0"].latent and not cluster.origin_reads
+    if why == "a purge":
+        for number in (0, 2, 3, 4):
+            purge(cluster, number)
+    else:
+        cluster.start("cold:0", "m0")
+    cluster.run(15)
+    assert "hot:0" not in cluster.nodes["m0"].held and ("m0", "hot:1") in cluster.origin_reads
+
+
 def test_a_lost_release_is_made_again_from_its_base_and_delta_and_then_kept():
     cluster = Releases(1, memory_bytes=2 * SIZE)
     for number in range(5):

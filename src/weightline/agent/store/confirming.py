@@ -208,14 +208,15 @@ class Confirmations:
         hashing: threading.Event | None,
     ) -> tuple[str, ...]:
         reading = hashing or threading.Event()
+        ahead = order.ahead or (order.is_shared and self._would_download)
 
         def on_reading() -> None:
-            if hashing and not self._origin.stores.origin.bucket.is_own:
+            if hashing and self._would_download:
                 raise _TakesADownload
             reading.set()
 
         looking = asyncio.create_task(
-            self._origin.lost_among(files, read=not order.only_look, ahead=order.ahead, on_reading=on_reading)
+            self._origin.lost_among(files, read=not order.only_look, ahead=ahead, on_reading=on_reading)
         )
         try:
             while not (await asyncio.wait([looking], timeout=REPORT_EVERY_S))[0]:
@@ -225,6 +226,10 @@ class Confirmations:
             return looking.result()
         finally:
             looking.cancel()
+
+    @property
+    def _would_download(self) -> bool:
+        return not self._origin.stores.origin.bucket.is_own
 
     def _checked_bytes(self) -> int:
         return self._origin.proof_bytes + self._origin.hashed_bytes

@@ -149,7 +149,9 @@ class Proofs:
             and self._clock.now < before.settled_at + NEXT_TRY_S
         ):
             size = max(1, round(before.size - before.done))
-        flow = self._open[version] = Flow(self._machine, version, size, done, True, order.ahead)
+        flow = self._open[version] = Flow(
+            self._machine, version, size, done, True, order.ahead or order.is_shared
+        )
         if took_s is not None and (is_outrun or flow.size or not network.reaches_origin):
             flow.turn, flow.began_at = -1, self._clock.now
             looked_at = network.evidence_at(version, 0, only_look=True) or 0.0

@@ -249,6 +249,8 @@ class ConfirmElsewhere(Data):
     """The disk cannot wait for a controller to say which files of a purged version are needed."""
     doubted: tuple[str, ...] = ()
     """The SHA-256s of its files that this machine has lately found damaged in a store."""
+    is_shared: bool = False
+    """Another custodian may read its copy sooner, so a download gives way to fetches."""
 
 
 StoreAction = (

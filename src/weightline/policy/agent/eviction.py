@@ -126,7 +126,7 @@ class Evictor:
             leftovers = sorted(self._usage.leftovers.keys() - self.kept_leftovers(needs))
             chosen = eviction or Eviction(leftovers, list(self._victims(needs, True, now)))
             doubtful = self._usage.at_stake(chosen)
-            unconfirmed = self._last_copies.unconfirmed(doubtful, now, self._leases.is_alone(now))
+            unconfirmed = self._last_copies.unconfirmed(doubtful, "the cap", now, self._leases.is_alone(now))
             if not (eviction and unconfirmed) and (needs.guided or not doubtful):
                 staying = self._usage.with_sources(unconfirmed)
                 self.evict(chosen.where(lambda version: version not in staying), needs)
@@ -136,7 +136,7 @@ class Evictor:
             elif lack:
                 self._launch_lack = lack
             else:
-                self.evict_ripe(chosen, needs, now)
+                self.evict_ripe(chosen, "the cap", needs, now)
 
     def discard_purged(self, needs: Needs, now: float) -> None:
         if not self._leases.orders.purged:
@@ -152,15 +152,15 @@ class Evictor:
         )
         if purged.leftovers or purged.copies:
             staying = self._usage.with_sources(
-                self._last_copies.unconfirmed(self._usage.at_stake(purged), now)
+                self._last_copies.unconfirmed(self._usage.at_stake(purged), "a purge", now)
             )
             self.evict(purged.where(lambda version: version not in staying), needs)
 
-    def evict_ripe(self, eviction: Eviction, needs: Needs, now: float) -> Room:
+    def evict_ripe(self, eviction: Eviction, name: str, needs: Needs, now: float) -> Room:
         """Evicts the part that may go, which could lose that while others are awaited. Returns its room."""
         # One that is wanted here would take its room again at once.
         ripe = eviction.where(lambda version: needs.guided and version not in needs.ahead)
-        unripe = [v for v in self._usage.at_stake(ripe) if not self._last_copies.may_go(v, now)]
+        unripe = [v for v in self._usage.at_stake(ripe) if not self._last_copies.may_go(v, now, name)]
         staying = self._usage.with_sources(unripe)
         ripe = ripe.where(lambda version: version not in staying)
         self.evict(ripe, needs)

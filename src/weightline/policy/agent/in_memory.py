@@ -126,7 +126,7 @@ class InMemory:
             earlier = _made_into_others(usage, [manifest], delta.hops if delta else ())
             idle = [copy for copy in idle if _has_any(copy.manifest, earlier)]
         if version in self.crowded:
-            victims, idle = self._free_to_go(idle, usage, now), []
+            victims, idle = self._free_to_go(idle, version, usage, now), []
             if not victims:
                 return False
         idle.sort(
@@ -137,7 +137,7 @@ class InMemory:
             if not idle:
                 return False
             victims.append(idle.pop())
-        if self._free_to_go(victims, usage, now) != victims:
+        if self._free_to_go(victims, version, usage, now) != victims:
             return False
         self._evictor.release(Eviction([], victims), needs)
         eviction = Eviction([name] * (name in usage.leftovers), [*victims, *filter(None, [reserved])])
@@ -167,7 +167,7 @@ class InMemory:
             del going[0]
         idle_s = IDLE_S if usage.memory_bytes <= self._capacity_bytes else 0.0
         going += [copy for copy in idle if now >= copy.used_at + idle_s and copy not in going]
-        going = self._free_to_go(going, usage, now)
+        going = self._free_to_go(going, "idle memory", usage, now)
         self._evictor.evict(Eviction([], going), needs)
 
     def _leaves_sources(self, usage: DiskUsage, copy: Copy) -> bool:
@@ -175,10 +175,10 @@ class InMemory:
         can_be_made = copy.version in usage.made_from and self._latent.would_remain(copy.version, usage)
         return not copy.precious or (can_be_made and backing_of(copy.version) not in usage.copies)
 
-    def _free_to_go(self, copies: list[Copy], usage: DiskUsage, now: float) -> list[Copy]:
+    def _free_to_go(self, copies: list[Copy], eviction: str, usage: DiskUsage, now: float) -> list[Copy]:
         """One that would leave nothing behind goes as a copy on the disk does. This asks about those."""
         last = {copy.version: copy.manifest for copy in copies if not self._leaves_sources(usage, copy)}
-        unconfirmed = self._last_copies.unconfirmed(last, now) if last else []
+        unconfirmed = self._last_copies.unconfirmed(last, eviction, now)
         return [copy for copy in copies if copy.version not in unconfirmed]
 
     def _idle(self, usage: DiskUsage, needs: Needs) -> list[Copy]:

@@ -1,11 +1,11 @@
 """Whether a copy's bytes are elsewhere: recent orders mark it as evictable, or the origin has confirmed it.
 
-A *look* shows that the files are there, and is enough beside another custodian. A last copy needs a *proof*,
-which also shows that they are right. Neither is kept beyond the eviction for which it was asked.
+A *proof* shows that the origin has the files right. A *look* shows only that they are there, and so can only
+renew a proof while other victims are checked. That counts for the evictions that the proof was made for.
 """
 
 from collections.abc import Collection, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from msgspec.structs import replace
@@ -23,8 +23,8 @@ CONFIRMED_FOR_S = 9.0
 """From when the files were seen. No last copy may go 10 s after a loss."""
 REMEMBER_TROUBLE_S = 30.0
 OVERDUE_S = 2.0
-RELEASE_S = 0.5
-"""A later release awaits another custodian's read. That is too long where other sites may wait too."""
+SHARED_OVERDUE_S = 0.5
+"""The same if another custodian could read its copy. A store that needs no read has answered by then."""
 RETRY_S = 1.0
 ASKED_AT_ONCE = 128
 """Further questions wait until some of these have been answered, or are overdue."""
@@ -41,13 +41,15 @@ Doubtful = Mapping[str, Manifest | None]
 
 @dataclass(slots=True)
 class _Wait:
-    """An eviction that waits for one version."""
+    """The evictions that wait for one version. Each is known by the name that its caller gives it."""
 
     since: float
     goes_well: bool = True
     looked: bool = False
-    proved: bool = False
-    """A look renews that only while the origin is being asked about another victim of the same eviction."""
+    evictions: set[str] = field(default_factory=set)
+    """Those that have asked since the last `settle`."""
+    proved_for: set[str] = field(default_factory=set)
+    """Those that have waited ever since a proof was fresh."""
     was_marked: bool = False
     """A custodian's read marks it only briefly, and one custodian reads large victims one after another."""
 
@@ -58,7 +60,6 @@ class _Check:
 
     asked: ConfirmElsewhere
     asked_at: float
-    is_proof: bool
     news: LookedElsewhere | Confirming | None = None
     furthest: tuple[int, ...] = (0, 0)
     """The most that any try has reached: of bytes, and of ranges."""
@@ -79,6 +80,10 @@ class _Check:
     @property
     def confirmed(self) -> bool:
         return isinstance(self.news, LookedElsewhere) and not (self.news.lost or self.news.problem)
+
+    @property
+    def proves(self) -> bool:
+        return self.confirmed and not (self.asked.only_look or self.called_off)
 
     def problem(self, now: float) -> str | None:
         if self.news:
@@ -104,12 +109,10 @@ class _Check:
 class LastCopies:
     """Holds back each eviction that is not marked, asks the origin about it, and has its custody ended.
 
-    A proof is safe whatever others do. So only the marks and the looks rest on the leader.
+    A proof is safe whatever others do. So only the marks rest on the leader.
     """
 
     def __init__(self, leases: Leases, actions_due: ActionQueue) -> None:
-        self.latent: Collection[str] = ()
-        """The versions that are here only as a base and deltas."""
         self.warmed: Collection[str] = ()
         """As in `Wants`."""
         self.reserve_holds_any = True
@@ -118,8 +121,6 @@ class LastCopies:
         self._actions_due = actions_due
         self._checks: dict[str, _Check] = {}
         self._waits: dict[str, _Wait] = {}
-        self._renewed: set[str] = set()
-        """Those of `_waits` that have been asked for since the last `settle`."""
         self._found_last: dict[str, float] = {}
         """When each victim was last seen to have no other custodian."""
         self._lost_files: dict[str, float] = {}
@@ -140,7 +141,8 @@ class LastCopies:
             check.news, check.answered_at = news, now
             if wait := self._waits.get(news.version):
                 wait.looked, wait.was_marked = check.confirmed, wait.was_marked and not news.lost
-                wait.proved = (wait.proved and not news.lost) or (check.confirmed and check.is_proof)
+                if news.lost:
+                    wait.proved_for.clear()
             if news.lost:
                 self.found_lost(news.lost, now)
                 text = f"keeping the copy of {news.version}, since the origin has lost or damaged its files"
@@ -190,22 +192,23 @@ class LastCopies:
         return tuple(version for version, wait in self._waits.items() if not wait.goes_well)
 
     def proved(self) -> tuple[str, ...]:
-        return tuple(version for version, wait in self._waits.items() if wait.proved)
+        return tuple(version for version, wait in self._waits.items() if wait.proved_for)
 
-    def may_go(self, version: str, now: float, alone: bool = False) -> bool:
+    def may_go(self, version: str, now: float, eviction: str | None = None, alone: bool = False) -> bool:
         """`alone`: no controller is there to end a custody, and the disk cannot wait for one."""
         if self._leases.is_evictable(version, now):
             return True
-        if not ((check := self._checks.get(version)) and check.confirmed):
+        check = self._checks.get(version)
+        if not (check and check.confirmed and (alone or version not in self._leases.custody)):
             return False
-        if check.is_proof:
-            return alone or version not in self._leases.custody
-        return self._takes_only_a_look(version, now)
+        return check.proves or eviction in self._passed_for(version)
 
-    def may_be_refused(self, versions: Iterable[str], now: float) -> bool:
+    def may_be_refused(self, versions: Iterable[str], eviction: str, now: float) -> bool:
         """Whether neither the origin nor a custodian has confirmed one of them since its wait began."""
         marked = {version for version, wait in self._waits.items() if wait.was_marked}
-        return not all(self.may_go(v, now) or self._has_passed(v) or v in marked for v in versions)
+        return not all(
+            self.may_go(v, now) or eviction in self._passed_for(v) or v in marked for v in versions
+        )
 
     def late(self, now: float) -> list[str]:
         return [version for version, check in self._checks.items() if check.is_late(now)]
@@ -232,7 +235,7 @@ class LastCopies:
         return max((self._checks[v].asked_at for v in versions if v in self._checks), default=-inf)
 
     def order(self, victims: Iterable[Copy], now: float, ahead: bool = False) -> list[Copy]:
-        """Puts first the victims that can go soonest, and leaves out those whose files the origin has lost.
+        """Puts first the victims that can go soonest, and leaves out those that nobody else can confirm.
 
         `ahead` of need there is time, so a last copy that has long been idle keeps its place. It does so for
         a start too if the reserve cannot spare all starts a check, or dead copies would crowd out live ones.
@@ -243,16 +246,19 @@ class LastCopies:
             if not copy.precious or self.may_go(version, now):
                 return 0, 0.0
             is_old = takes_old and (now >= copy.used_at + LAST_COPIES_WAIT_S or version in retired)
-            if self._has_passed(version):
+            if self._passed_for(version):
                 # It keeps its place while its answer is renewed, or many victims would never all have passed.
                 return 0 if is_old else 1, 0.0
-            if check and check.is_late(now):
+            if version in lost:
+                return 5, now
+            is_thin = self._leases.is_thin(version, now)
+            if check and (check.problem(now) if is_thin else check.is_late(now)):
                 # One version's bucket may refuse us or crawl for good, so the others get their turn.
                 is_poor = check.problem(now) or check.crawls(copy.manifest.bytes, now)
                 return 5 if is_poor else 3, check.asked_at
-            if answers and (is_old or self._takes_only_a_look(version, now)):
+            if answers and (is_old or is_thin):
                 return 0 if is_old or ahead else 1, 0.0
-            if check and check.confirmed and check.is_proof:
+            if check and check.proves:
                 return 1, 0.0
             # The leader's answers may make it withdraw a request only once, or machines would go in circles.
             is_shared = wait is not None or self._leases.has_other_custodian(version)
@@ -262,37 +268,40 @@ class LastCopies:
             """A warmed copy follows all but those whose check has failed or crawls."""
             return max(rank(copy), (4, inf)) if copy.version in self.warmed else rank(copy)
 
+        def is_open(copy: Copy) -> bool:
+            if copy.version not in lost or not copy.precious:
+                return True
+            wait = self._waits.get(copy.version)
+            return wait is not None and self._needs_custodian(copy.version, copy.manifest, now - wait.since)
+
         lost, retired = set(self.lost()), set(self._leases.orders.retired)
         takes_old = ahead or not self.reserve_holds_any
         answers = not any(check.problem(now) for check in self._checks.values())
-        return sorted((copy for copy in victims if not (copy.version in lost and copy.precious)), key=place)
+        return sorted(filter(is_open, victims), key=place)
 
     def unconfirmed(
-        self, doubtful: Doubtful, now: float, alone: bool = False, ahead: bool = False
+        self, doubtful: Doubtful, eviction: str, now: float, alone: bool = False, ahead: bool = False
     ) -> list[str]:
         """Those that may not go yet, about which it asks. `ahead`: for the reserve, which must ask last."""
-        waiting = [version for version in doubtful if not self.may_go(version, now, alone)]
-        if waiting:
-            self._renewed.update(self._waits.keys() & doubtful.keys(), waiting)
-        for version in self._waits.keys() & doubtful.keys():
-            self._waits[version].was_marked |= self._leases.is_evictable(version, now)
+        if not (waiting := [v for v in doubtful if not self.may_go(v, now, eviction, alone)]):
+            return []
         out = sum(now < c.asked_at + OVERDUE_S and c.answered_at == inf for c in self._checks.values())
         unanswered = [v for v in waiting if not (v in self._checks and self._checks[v].confirmed)]
         unanswered = [v for v in unanswered if v in self._checks or v not in self._waits][:2]
+        for version in doubtful:
+            if version in self._waits or not self._leases.is_evictable(version, now):
+                self._note_wait(version, eviction, now)
         for version in waiting:
-            wait, check = self._waits.setdefault(version, _Wait(now)), self._checks.get(version)
-            if check and check.confirmed and check.is_proof:
-                wait.looked = wait.proved = True
+            wait, check = self._waits[version], self._checks.get(version)
             needs_custodian = not alone and self._needs_custodian(
                 version, doubtful[version], now - wait.since
             )
-            is_overdue = now >= wait.since + (OVERDUE_S if ahead else self._patience_s(version))
-            is_late = is_overdue or bool(check and check.problem(now))
-            wait.goes_well &= not (needs_custodian or is_late)
-            renews = wait.proved and not ahead and any(other != version for other in unanswered)
-            only_look = renews or (not alone and self._expects_a_look_to_do(version, is_overdue, now))
-            asked = ConfirmElsewhere(version, doubtful[version], ahead, only_look, alone)
-            if check and check.confirmed and not (only_look or check.is_proof):
+            is_shared = self._leases.has_other_custodian(version) and not self._leases.is_alone(now)
+            is_overdue = now >= wait.since + (SHARED_OVERDUE_S if is_shared and not ahead else OVERDUE_S)
+            wait.goes_well &= not (needs_custodian or is_overdue or (check and check.problem(now)))
+            renews = eviction in wait.proved_for and not ahead and any(v != version for v in unanswered)
+            asked = ConfirmElsewhere(version, doubtful[version], ahead, renews, alone, is_shared=is_shared)
+            if check and check.confirmed and not (check.proves or eviction in wait.proved_for):
                 del self._checks[version]
                 check = None
             if needs_custodian or (check and _is_outdated(check.asked, asked)):
@@ -304,15 +313,16 @@ class LastCopies:
                 earlier = (check.news, check.furthest) if check else (None, (0, 0))
                 files = asked.manifest.files if asked.manifest and self._lost_files else ()
                 asked = replace(asked, doubted=tuple(f.sha256 for f in files if f.sha256 in self._lost_files))
-                self._checks[version] = _Check(asked, now, renews or not only_look, *earlier)
+                self._checks[version] = _Check(asked, now, *earlier)
                 self._actions_due.add(asked)
         return waiting
 
     def settle(self) -> None:
         """Ends the open questions, unless an eviction has waited for one since the last call."""
-        renewed, self._renewed = self._renewed, set()
-        self._waits = {version: wait for version, wait in self._waits.items() if version in renewed}
-        for version in () if renewed else self._checks:
+        self._waits = {version: wait for version, wait in self._waits.items() if wait.evictions}
+        for wait in self._waits.values():
+            wait.proved_for, wait.evictions = wait.proved_for & wait.evictions, set()
+        for version in () if self._waits else self._checks:
             self._call_off(version)
 
     def wait_for(self, unconfirmed: Iterable[str], wanted: Manifest, now: float) -> CopyWork | None:
@@ -343,40 +353,34 @@ class LastCopies:
                 )
         return None
 
-    def _patience_s(self, version: str) -> float:
-        awaits_release = version in self._leases.custody and self._leases.has_other_custodian(version)
-        return RELEASE_S if awaits_release and self._leases.orders.has_other_sites else OVERDUE_S
+    def _note_wait(self, version: str, eviction: str, now: float) -> None:
+        wait, check = self._waits.setdefault(version, _Wait(now)), self._checks.get(version)
+        wait.evictions.add(eviction)
+        wait.was_marked |= self._leases.is_evictable(version, now)
+        if check and check.proves:
+            wait.looked = True
+            wait.proved_for.add(eviction)
 
-    def _has_passed(self, version: str) -> bool:
-        """Whether the origin's last answer in this wait was all that it needs, even if that has lapsed."""
-        is_shared = version in self.latent or self._leases.has_other_custodian(version)
-        return (wait := self._waits.get(version)) is not None and wait.looked and (wait.proved or is_shared)
-
-    def _takes_only_a_look(self, version: str, now: float) -> bool:
-        leases = self._leases
-        if version in self.latent:
-            return version not in leases.custody and version not in leases.orders.broken
-        return leases.is_thin(version, now)
-
-    def _expects_a_look_to_do(self, version: str, is_overdue: bool, now: float) -> bool:
-        """A custodian looks while the leader releases it in favour of the others."""
-        leases = self._leases
-        if version in leases.custody:
-            return leases.has_other_custodian(version) and not is_overdue
-        return self._takes_only_a_look(version, now) and not leases.is_told_to_prove(version)
+    def _passed_for(self, version: str) -> Collection[str]:
+        """The evictions for which the origin's last answer was all that they need, even if it has lapsed."""
+        return wait.proved_for if (wait := self._waits.get(version)) and wait.looked else ()
 
     def _needs_custodian(self, version: str, manifest: Manifest | None, waited_s: float) -> bool:
         """The origin cannot confirm what it has lost, but another holder can."""
         least_s, bytes_per_s = RELIEF
         is_patient = waited_s < least_s + (manifest.bytes if manifest else 0) / bytes_per_s
-        return version in self._leases.orders.broken and self._leases.awaits_leader(version) and is_patient
+        if version in self._leases.orders.broken:
+            return is_patient and self._leases.awaits_leader(version)
+        check = self._checks.get(version)
+        return is_patient and bool(check and check.lost) and self._leases.has_other_custodian(version)
 
     def _call_off(self, version: str) -> None:
         if (check := self._checks.get(version)) and check.answered_at == inf and not check.called_off:
-            check.called_off, check.is_proof = True, False
+            check.called_off = True
             self._actions_due.add(CallOffConfirmation(version))
 
 
 def _is_outdated(out: ConfirmElsewhere, due: ConfirmElsewhere) -> bool:
-    """Whether a proof is under way that is no longer needed, or that gives way although a start now waits."""
-    return not out.only_look and (due.only_look or (out.ahead and not due.ahead))
+    """Whether a proof is under way that gives way, although a start now depends on it."""
+    gives_way = out.ahead or (out.is_shared and not due.is_shared)
+    return gives_way and not (out.only_look or due.only_look or due.ahead)

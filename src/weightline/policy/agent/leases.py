@@ -61,7 +61,7 @@ class Leases:
         return version in self._thin and now < self._recent_until
 
     def is_covered(self, version: str, now: float) -> bool:
-        """Whether it can go with no read."""
+        """Whether a custodian stays, so that it can go whatever has become of the origin."""
         return self.is_evictable(version, now) or self.is_thin(version, now)
 
     def is_last(self, version: str) -> bool:

@@ -125,7 +125,9 @@ class Reserve:
             dropped = usage.with_sources(failed)
             going = going.where(lambda version: version not in dropped)
             self._rests_until = now + REMEMBER_TROUBLE_S / 2
-        staying = usage.with_sources(last_copies.unconfirmed(usage.at_stake(going), now, ahead=True))
+        staying = usage.with_sources(
+            last_copies.unconfirmed(usage.at_stake(going), "the reserve", now, ahead=True)
+        )
         self._evictor.evict(going.where(lambda version: version not in staying), needs)
         self._going = going.where(lambda version: version in staying)
         if not any(self._going):

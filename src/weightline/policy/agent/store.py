@@ -379,14 +379,16 @@ class Store:
             elif memory.owes(manifest, self.usage):
                 self._repairs[version] = manifest
                 # It may take its base's room only if the origin has it.
-                memory.lost += [manifest] * len(self.last_copies.unconfirmed({version: manifest}, now))
+                memory.lost += [manifest] * len(
+                    self.last_copies.unconfirmed({version: manifest}, version, now)
+                )
         memory.tidy(self._stages, needs, now)
         needs = needs._replace(sources=memory.sources(self.usage, needs, now))
         self._trace_sources()
         return needs
 
     def _trace_sources(self) -> None:
-        self.last_copies.latent = latent = self.latent.review(self.usage, self.leases.orders.broken)
+        latent = self.latent.review(self.usage, self.leases.orders.broken)
         self.usage.made_from = latent | self.in_memory.on_disk(self.usage)
 
     def obey(self, orders: Orders, now: float) -> None:
@@ -590,11 +592,13 @@ class Store:
         now: float,
     ) -> bool:
         """Whether any may not go yet. None goes while the origin could still refuse another."""
-        doubtful, freed = self.usage.at_stake(eviction), Room()
-        if not (unconfirmed := self.last_copies.unconfirmed(doubtful, now)):
+        doubtful, freed, name = self.usage.at_stake(eviction), Room(), attempts[0].manifest.version
+        if not (unconfirmed := self.last_copies.unconfirmed(doubtful, name, now)):
             return False
-        if not self.last_copies.may_be_refused(doubtful, now):
-            freed = self.evictor.evict_ripe(eviction.sparing(self.usage.linked_by(newcomers)), needs, now)
+        if not self.last_copies.may_be_refused(doubtful, name, now):
+            freed = self.evictor.evict_ripe(
+                eviction.sparing(self.usage.linked_by(newcomers)), name, needs, now
+            )
         for attempt in attempts:
             if attempt.lack:
                 attempt.lack, attempt.freed = attempt.lack.minus(freed), attempt.freed.plus(freed)

@@ -66,7 +66,7 @@ class Handover:
 
     @property
     def was_just_read(self) -> bool:
-        """It counts only if somebody needs it, since a look serves the rest."""
+        """It counts only if somebody needs it, since the origin serves the rest."""
         return self._just_read is not None and bool(self._pressing or self._version.origin_broken)
 
     def decide(self, lately_read: bool) -> Custody | None:
@@ -192,7 +192,7 @@ class Handover:
         return [name for name in sound if self._answers(name) and not self._drains(name)]
 
     def _needs_a_read(self, name: str) -> bool:
-        """Whether a look at the origin cannot stand in for another custodian's read."""
+        """Whether its machine would not wait for a proof or a read by itself, or no proof can be had."""
         return self._version.origin_broken or self._drains(name)
 
     def _is_proved_by(self, name: str) -> bool:

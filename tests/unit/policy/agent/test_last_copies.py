@@ -52,6 +52,27 @@ def test_an_answer_is_as_old_as_its_first_look_at_a_file(scene):
     assert "old:1" in scene.inventory
 
 
+@pytest.mark.parametrize("who", ["the same start", "a later start"])
+def test_a_proof_that_looks_have_renewed_counts_only_for_the_start_that_it_was_made_for(scene, asked, who):
+    scene.queue(manifest_of("huge:1", huge=900 * MB))
+    scene.settle()
+    for _ in range(4):
+        answer(scene, "old:1")
+        scene.agent.tell(events.Confirming("newer:1", len(asked) * 1000 * MB))
+        pass_time(scene, last_copies.CONFIRMED_FOR_S)
+        assert "old:1" in scene.agent.only_looked_for
+    answer(scene, "old:1")
+    if who == "the same start":
+        answer(scene, "newer:1")
+        assert scene.inventory == ("huge:1",)
+    else:
+        scene.queue(WANTED)
+        pass_time(scene, 1)
+        assert "old:1" in scene.inventory and not (scene.agent.only_looked_for or scene.agent.called_off)
+        answer(scene, "old:1")
+        assert "old:1" not in scene.inventory
+
+
 def test_what_the_origin_has_lost_is_kept_and_reported(scene):
     scene.queue(WANTED)
     scene.settle()
