@@ -200,7 +200,7 @@ SAFEGUARDS = {
         ["lose_at_origin"],
         {"last_copy_lost"},
         seconds=120,
-        elsewhere={"policy/agent/last_copies.py": {"if not self.may_go(version, now, alone)]": "if False]"}},
+        elsewhere={"policy/agent/last_copies.py": {"not self.may_go(v, now, eviction, alone)]": "False]"}},
     ),
     "lasting-facts": Sabotage(
         "etcd/lasting.py",

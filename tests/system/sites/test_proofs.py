@@ -104,7 +104,7 @@ def test_a_purged_copy_stays_while_it_has_the_last_of_another_sites_files(up, tm
         holder.purge("old:1", force=is_away)
         log = lab.layout.log(*machines_of(lab, "a"))
         eventually(lambda: "keeping the copy of old:1" in log.read_text() or not list(holder.copies()))
-        (copy,) = holder.copies()
+        (copy,) = holder.copies(version="old:1")  # The scrub may have had new:1 rescued by now.
         lab.fault("heal", "site:b")
         other.publish("new:1", copy.path, repair=True)
         use(other, "new:1")
