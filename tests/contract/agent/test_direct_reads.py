@@ -11,6 +11,7 @@ from tests.support.agent.launcher import launcher, until
 from weightline.agent.launcher import probes, servers, supervision
 from weightline.policy.agent.events import (
     ReadsWaiting,
+    RingMade,
     ServerExited,
     ServerLaunched,
     ServerReady,
@@ -47,10 +48,11 @@ CALLS = {
     "copy_file_range": "libc.copy_file_range(file, None, made, None, 1, 0)",
     "a child": "subprocess.run(['dd', 'if=' + path, 'iflag=direct'], capture_output=True)",
 }
+LOOP = "print(__import__('uvloop').run(__import__('asyncio').sleep(0.01, 'looped')))"
 
 
 def reader(call: str = "openat", **settings: object) -> dict[str, dict[str, object]]:
-    command = [sys.executable, "-c", READER, "{model_dir}", CALLS[call]]
+    command = [sys.executable, "-c", READER, "{model_dir}", CALLS.get(call, call)]
     return {"r": {"command": command, "ready": {"stdout": "ready"}, **settings}}
 
 
@@ -62,7 +64,7 @@ async def goes_on_twice(agent, start: str) -> None:
 
 @pytest.mark.parametrize(
     ("call", "settings"),
-    [(call, {}) for call in CALLS] + [(call, {"direct_io": False}) for call in CALLS if call != "io_uring"],
+    [(call, settings) for call in CALLS for settings in ({}, {"direct_io": False})],
     ids=str,
 )
 async def test_a_direct_read_waits_until_it_is_released_and_plain_ones_do_not(home, call, settings):
@@ -159,12 +161,24 @@ async def test_where_nothing_is_held_the_agent_is_told_whether_the_server_can_be
     if "old kernel" in case:
         monkeypatch.setattr(servers, "can_hold", lambda: False)
     runtimes = reader(daemon={"stop": ["true"]}) if case == "daemon" else reader()
-    async with launcher(home, reader("io_uring", direct_io=False) if "ring" in case else runtimes) as agent:
+    async with launcher(home, reader(LOOP, direct_io=False) if "ring" in case else runtimes) as agent:
         agent.add_copy("m:1", w="weights")
         start = await agent.run("r", unconfirmed=case != "confirmed")
         can_shield = case in ("confirmed", "a ring")
         assert agent.seen(start, ServerLaunched)[0].reading.can_shield == can_shield
         await goes_on_twice(agent, start)
+
+
+@pytest.mark.parametrize("call", ["io_uring", LOOP], ids=["a loader's", "an event loop's"])
+async def test_every_agent_hears_of_a_ring_that_could_open_a_later_copy(home, call):
+    runtimes = reader(call, direct_io=False, on_attach={"command": ["true"]})
+    async with launcher(home, runtimes) as agent:
+        agent.add_copy("m:1", w="weights")
+        await goes_on_twice(agent, start := await agent.run("r"))
+        assert ("looped" in await agent.output(start)) == (call == LOOP)
+    async with launcher(home, runtimes) as agent:
+        await agent.next(start, ServerReady)
+        assert bool(agent.seen(start, RingMade)) == (call != LOOP)
 
 
 async def test_an_ordinary_wrapper_is_not_held(home):

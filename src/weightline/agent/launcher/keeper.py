@@ -200,9 +200,7 @@ class _Parent:
             if not self._private:
                 mounting.begin_mounts()
             if self._launch_spec.holds_direct_reads:
-                self._hold = ReadBlocker(
-                    lambda waits: self._note(reads_wait=waits), self._launch_spec.allows_rings
-                )
+                self._hold = ReadBlocker(self._note, self._launch_spec.refuses_loop_rings)
         except OSError as error:
             return error
         return None

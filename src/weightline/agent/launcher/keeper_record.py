@@ -122,8 +122,8 @@ class LaunchSpec(SimpleNamespace):
     """The fields of its `Exposure`, unless it is not confined."""
     holds_direct_reads: bool = False
     """For as long as the notes say `must_hold`."""
-    allows_rings: bool = False
-    """The making of an io_uring is not held."""
+    refuses_loop_rings: bool = False
+    """An event loop's io_uring fails instead of being held."""
     main_copy: Mount | None = None
     """None for a prestarted process, which gets all its copies with its first load."""
     further_copies: tuple[Mount, ...] = ()
@@ -188,6 +188,8 @@ class Notes(SimpleNamespace):
     """The name of the folder whose private copy was the latest to leave memory."""
     doubted: tuple[str, float] | None = None
     """The name of a folder whose private copy stays since the disk gave other bytes, and which try it was."""
+    has_ring: bool = False
+    """The server has asked for an io_uring, through which it could open any later copy unseen."""
     reads_wait: bool = False
     """A direct read of the server's is being held."""
     pins: "dict[str, tuple[bytes, bool, bool] | None]"

@@ -310,7 +310,7 @@ class LaunchSpecBuilder:
             stdin=b"",
             exposure=vars(exposure) if confined else None,
             holds_direct_reads=launched.holds_reads,
-            allows_rings=runtime.direct_io is False,
+            refuses_loop_rings=runtime.direct_io is False,
             main_copy=None if runtime.prestart else mount_of(self._root, start.spec.copy),
             further_copies=tuple(mount_of(self._root, copy) for copy in start.spec.with_versions.values()),
             hub=given.hub,

@@ -113,7 +113,7 @@ class Runtime(Config, kw_only=True):
     direct_io: bool | None = None
     """Whether its servers read past the page cache. Otherwise such reads are held at first.
 
-    False says that its io_urings make none, so those are not held.
+    False says that it can do without its event loop's io_urings, which would be held too.
     """
     on_attach: Hook | None = None
     on_detach: Hook | None = None

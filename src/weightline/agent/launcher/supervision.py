@@ -95,6 +95,7 @@ class Supervisor:
         self._freed: str | None = None
         self._held_for: object = None
         self._doubted: object = None
+        self._has_ring = False
         self._trouble: Reason | None = _UNHEALTHY_BEFORE if self._unhealthy else None
         self._stop_reason = json.decode(noted, type=Reason) if (noted := keeper.notes.stop_reason) else None
 
@@ -241,6 +242,9 @@ class Supervisor:
 
     def _read_notes(self) -> None:
         notes = self._keeper.notes
+        if notes.has_ring and not self._has_ring:
+            self._has_ring = True
+            self._emit(events.RingMade(self._id))
         if notes.status is None and not (notes.killed or notes.stopped):
             self.loads.read_notes()
         held_for, before = notes.is_held and (notes.unconfirmed, *notes.unread), self._held_for

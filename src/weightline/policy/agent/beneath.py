@@ -13,6 +13,8 @@ journal/warm-starts.md has the reasons.
 from collections.abc import Callable, Collection, Iterable, Mapping
 from math import inf
 
+from msgspec.structs import replace
+
 from weightline.policy.agent.actions import ActionQueue, PauseServer, ReleaseReads, TieServer
 from weightline.policy.agent.disk_usage import Copy, HeldFile
 from weightline.policy.agent.events import Loading, Reading
@@ -57,6 +59,8 @@ class Beneath:
     ) -> None:
         self.runtimes: Mapping[str | None, Reading] = {}
         self.memory_is_short = False
+        self.with_rings: set[str] = set()
+        """The starts of `RingMade`, while their processes live."""
         self._store = store
         self._verifier = verifier
         self._actions_due = actions_due
@@ -69,7 +73,8 @@ class Beneath:
         if server.start.owner:
             return Reading(Loading.DIRECT if server.direct_io else Loading.CACHED)
         begun = server.reading or self._prestarted(server)
-        return begun or self.runtimes.get(server.start.spec.runtime) or Reading()
+        reading = begun or self.runtimes.get(server.start.spec.runtime) or Reading()
+        return replace(reading, can_shield=False) if server.start.name in self.with_rings else reading
 
     def unread(self, hold: Hold, counts_writes: bool = False) -> list[str]:
         """The versions whose disk has yet to be read for this start."""

@@ -340,6 +340,12 @@ class ReadsWaiting(Data):
     start_id: str
 
 
+class RingMade(Data):
+    """A server or a prestarted process can now read past the page cache in a way that cannot be held."""
+
+    start_id: str
+
+
 class PrivateCopyFreed(Data):
     """A server has let go of the private copy that it was given before a write-back."""
 
@@ -526,6 +532,7 @@ Event = (
     | LaunchPrepared
     | ServerLaunched
     | ReadsWaiting
+    | RingMade
     | PrivateCopyFreed
     | LoadMoved
     | Prestarted

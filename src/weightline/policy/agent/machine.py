@@ -357,6 +357,8 @@ class AgentState:
                 self.memory.locks.lose(event.jobs)
             case events.ReadsWaiting():
                 self.holdings.reads_waiting(event.start_id, now)
+            case events.RingMade():
+                self._beneath.with_rings.add(event.start_id)
             case events.PrivateCopyFreed():
                 self.holdings.private_copy_freed(event)
             case events.RuntimesLoaded():
@@ -391,6 +393,7 @@ class AgentState:
             case events.Prestarted():
                 self.holdings.prestarts.came_up(event)
             case events.PrestartEnded():
+                self._beneath.with_rings.discard(event.start_id)
                 self.holdings.prestart_ended(event)
             case events.ServerReady():
                 self.holdings.ready(event.start_id, event.unchecked, now)
@@ -399,6 +402,7 @@ class AgentState:
             case events.ServerTrouble():
                 self.holdings.troubled(event)
             case events.ServerExited():
+                self._beneath.with_rings.discard(event.start_id)
                 self.holdings.exited(event)
             case _:
                 self.holdings.pods.handle(event)

@@ -128,6 +128,19 @@ def test_a_hook_waits_for_the_read_as_its_server_was_launched_whatever_became_of
     assert not scene.agent.rotten
 
 
+@pytest.mark.parametrize("has_ring", [False, True])
+def test_a_hook_waits_for_the_read_once_its_server_has_a_ring(scene, has_ring):
+    start = scene.run(OTHER, runtime="held")
+    if has_ring:
+        scene.agent.tell(events.RingMade(start))
+    scene.agent.rot_beneath("b")
+    scene.wait(1)
+    order(scene, start, "a", MODEL)
+    while not scene.agent.hooks:
+        scene.agent.chores()[-1]()
+    assert bool(scene.agent.rotten) is not has_ring
+
+
 def test_no_private_copy_gives_way_to_a_shared_file_whose_disk_was_not_read():
     scene = Scene(2000 * MB, memory_bytes=2000 * MB)
     scene.cache(MODEL)
