@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 import tomli_w
 
-from tests.support.agent.confined import home, write
+from tests.support.agent.confined import home, shell, write
 from tests.support.agent.launcher import launcher, until
 from weightline.policy.agent import layout
 from weightline.policy.agent.events import ServerExited, ServerReady
@@ -64,11 +64,12 @@ async def test_a_param_can_choose_a_file_of_the_copy(home):
     assert "/m@1/sub/x..y:/m:ro -e A=sub/x..y " in await asked_for(home, runtimes, params={"p": "sub/x..y"})
 
 
-async def test_a_wrappers_param_cannot_climb_either(home):
-    runtimes = {
-        "r": {"command": ["echo", "{model_dir}", "{p}"], "params": {"p": "w"}, "daemon": {"stop": ["true"]}}
-    }
-    assert "lead out of its folder" in await refusal(home, runtimes, params={"p": "../other@1/w"})
+@pytest.mark.parametrize(
+    ("word", "value"), [("{p}", "../other@1/w"), ("{model_dir}{p}", "0"), ("{cache_dir}/{p}", "link")]
+)
+async def test_nor_can_a_wrappers(home, word, value):
+    runtime = shell("true", "{model_dir}", word, params={"p": ""}, daemon={"stop": ["true"]})
+    assert "a param " in await refusal(home, {"r": runtime}, params={"p": value})
 
 
 @pytest.mark.parametrize(
@@ -78,6 +79,7 @@ async def test_a_wrappers_param_cannot_climb_either(home):
         ("--pid host", "--pid host would let"),
         ("--device /dev/nvidia3", "would let"),
         ("-v @:/data", "cannot hide"),
+        ("-v /dev:/dev", "cannot hide"),
         ("--mount type=bind,source=@/store/copies,target=/m,ro", "cannot hide"),
     ],
 )
@@ -99,6 +101,15 @@ async def test_the_machines_shared_memory_comes_without_the_copies_in_it(home, o
         assert f"{options} --tmpfs {inside}/{os.path.basename(folder)}:ro " in said and os.path.isdir(folder)
     finally:
         shutil.rmtree(folder, ignore_errors=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the agent does not see a wrapper's options")
+async def test_so_it_does_for_a_wrappers_container(home):
+    wrapper = write(
+        home / "box/serve", f"#!/bin/sh\nexec {write(home / 'box/docker', DOCKER)} run --ipc=host image"
+    )
+    runtime = {"command": [str(wrapper)], "ready": {"stdout": "ready"}, "daemon": {"stop": ["true"]}}
+    assert layout.memory_folder(f"{home}/store", "/dev/shm") in await asked_for(home, {"r": runtime})
 
 
 async def test_each_container_has_a_scratch_folder_of_its_own(home):

@@ -87,3 +87,10 @@ def test_no_other_card_is_there_even_if_the_runtime_asks_for_it(home, user, own)
     asked = {"named": ["/dev/nvidia0"], "expose": ["/dev/nvidia*"], "cards": [f"/dev/{name}" for name in own]}
     server = confined(home, user, script, mounts, **asked)
     assert server.communicate()[0].split() == ["nvidiactl", *own]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only NVIDIA's cards are told apart")
+def test_a_start_gets_only_its_own_cards_of_another_maker(home, monkeypatch):
+    monkeypatch.setattr(cards, "_CARD", f"{home}/nvidia")
+    (found := Cards()).look()
+    assert found.share(["0"]).devices is not None

@@ -104,6 +104,9 @@ class AllowList:
         self._links |= links
         return real
 
+    def mounts_in(self, folder: str) -> set[str]:
+        return {each.point for each in self._tree.table if within(each.point, folder)} - {folder}
+
     def shows(self, path: str) -> bool:
         while path and path not in self.shown and path not in self.narrowed:
             path = path.rpartition("/")[0]
@@ -164,7 +167,10 @@ class AllowList:
         """A daemon mounts it for a container, and leaves nothing out."""
         real = self._tree.resolve(path)[0]
         for name in sorted(self._tree.hidden):
-            if within(real, name) or (within(name, real) and self._tree.look(name)):
+            # The folder of the copies in memory is made with the first of them.
+            if within(real, name) or (
+                within(name, real) and (self._tree.look(name) or within(name, SHARED_MEMORY))
+            ):
                 raise Unhideable(f"cannot hide {name} from the container, which mounts {path}; mount less")
 
     def check_new_mounts(self, stage: str) -> None:

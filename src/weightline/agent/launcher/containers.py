@@ -77,6 +77,13 @@ def confine(fixed: Sequence[str], filled: Sequence[str], limits: Limits) -> tupl
         if any(SCRATCH in word for word in filled):
             message = "a daemon would give all its servers one {scratch_dir}; have the wrapper use --tmpfs"
             raise WeightlineError(Code.BAD_CONFIG, message)
+        # A server could leave a link in its cache, and another copy's name may begin with that of its own.
+        places = [
+            *map(re.escape, limits.copies),
+            *(rf"{re.escape(each)}[^\s:,]*" for each in [limits.cache] if each),
+        ]
+        if any(re.search(f"{place}\0", word) for place in places for word in fixed):
+            raise _unsafe("a param may not choose a path in the cache or beside a copy for a daemon")
         return [*filled], []
     at = found[1]
     options, intended = [*_options(filled[at:])], [*_options(fixed[at:])]

@@ -210,8 +210,13 @@ class Builder:
         # must not keep containers' mounts alive, and can ask its daemon for anything anyway.
         if not self._exposure.has_daemon:
             mount(None, STAGE + path, None, REC | mounting.PRIVATE)
-        if self._allowed.is_read_only(path):
-            _protect(STAGE + path)
+        if self._allowed.is_read_only(path) and not kernel.make_tree_read_only(STAGE + path):
+            mounting.make_read_only(STAGE + path)
+            for point in self._allowed.mounts_in(path):
+                try:
+                    mounting.make_read_only(STAGE + point)
+                except OSError:
+                    continue  # It is covered, or closed to this user, so the server cannot reach it either.
         return True
 
     def _bind(self, paths: tuple[str, ...], target: str, writable: bool) -> None:
@@ -278,12 +283,6 @@ def detach(name: str, folder: str, twin: str | None) -> None:
             raise OSError(errno.EBUSY, "a wrapper has its own mount of it")
     for place in places:
         os.rmdir(place)
-
-
-def _protect(target: str) -> None:
-    if not kernel.make_tree_read_only(target):
-        for point in {each.point for each in mounts() if within(each.point, target)}:
-            mounting.make_read_only(point)
 
 
 def _bind(paths: tuple[str, ...], target: str, writable: bool = False) -> int:
