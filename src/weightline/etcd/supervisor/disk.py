@@ -64,6 +64,8 @@ class ReplicaDisk:
         """The series of the etcd that runs here now."""
         self.promised = 0
         self._quorum: QuorumNote | None = None
+        self._loss: tuple[int, int] | None = None
+        """The generation and era of the last copy from which an accepted loss has begun."""
         self.lock = -1
         """The descriptor of the folder's lock.
 
@@ -93,6 +95,8 @@ class ReplicaDisk:
             self.promised = msgpack.decode(promise, type=int)
         if note := self._read("quorum"):
             self._quorum = msgpack.decode(note, type=QuorumNote)
+        if loss := self._read("loss"):
+            self._loss = msgpack.decode(loss, type=tuple[int, int])
 
     def close(self) -> None:
         if self.lock >= 0:
@@ -141,6 +145,16 @@ class ReplicaDisk:
     def note_quorum(self, note: QuorumNote) -> None:
         self._write("quorum", note)
         self._quorum = note
+
+    @property
+    def is_amid_a_loss(self) -> bool:
+        return self.label is not None and self._loss == (self.label.generation, self.label.era)
+
+    def begin_a_loss(self) -> None:
+        """Call it before the log is marked as the freshest, which it may not be."""
+        if self.label:
+            self._write("loss", loss := (self.label.generation, self.label.era))
+            self._loss = loss
 
     def forbid_resuming(self) -> None:
         self._quorum = None

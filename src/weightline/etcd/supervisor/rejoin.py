@@ -93,6 +93,8 @@ class Rejoin:
         """etcd's membership, as the running member has it."""
         self.promised = 0
         """The latest era that it has backed. Set it from the disk."""
+        self.is_amid_a_loss = False
+        """An accepted loss has changed its log, and has not begun its generation. Set it from the disk."""
         self.waiting_for: tuple[str, ...] = ()
         self.lost_disks: tuple[str, ...] = ()
         """Set when so many are empty or old that a write may be gone, and only an operator can go on."""
@@ -357,7 +359,10 @@ class Rejoin:
             return Bootstrap(ballot.era, generation, needed, None, after_loss=True, restore=True)
         term = None if best == EMPTY else max(best.term, best.latest_term) + 1
         entries = missing_entries(self.own, heard[freshest])
-        return Bootstrap(ballot.era, generation, needed, term, override is not None, entries=entries)
+        if self.is_amid_a_loss and not override:
+            generation = _next_generation(max(self.own.generation, self.generation_elsewhere), wall_s)
+        after_loss = override is not None or self.is_amid_a_loss
+        return Bootstrap(ballot.era, generation, needed, term, after_loss, entries=entries)
 
 
 def _next_generation(known: int, wall_s: float) -> int:

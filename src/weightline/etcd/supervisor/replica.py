@@ -312,6 +312,7 @@ class Replica:
         now = monotonic()
         self._surveyor.reconsider()
         self.rejoin.update(etcd_series=self._programs.newest_series, etcd_used=self._programs.used_series)
+        self.rejoin.is_amid_a_loss = self.disk.is_amid_a_loss
         action = self.rejoin.step(now, time())
         if not self.rejoin.waiting_for or any(news.led for news in self.rejoin.recent(now).values()):
             self._content_at = now
@@ -415,6 +416,8 @@ class Replica:
         if not isinstance(action, Join):
             # Founding changes the log's membership, and a resumption that fails must not be tried again.
             await self._on_disk(self.disk.forbid_resuming)
+        if isinstance(action, Bootstrap) and action.after_loss and action.term:
+            await self._on_disk(self.disk.begin_a_loss)
         old = self.disk.current
         if old and not isinstance(action, Join) and action.entries:
             await self._on_disk(lambda: wal.append_entries(_tail_of(old), action.entries))
