@@ -11,7 +11,10 @@ from weightline.net import lookup
 from weightline.net.channel import split_address
 from weightline.records.base import Data
 from weightline.records.reasons import PASSING, Code, WeightlineError
-from weightline.records.views import StartView
+from weightline.records.views import AttachmentState, StartView
+
+ATTACHING_S = 60.0
+"""How long a new replica is kept from routers while it loads attachments. A roll waits as long for that."""
 
 log = logging.getLogger(__name__)
 
@@ -22,6 +25,8 @@ class Replica(Data):
     machine: str
     endpoint: str
     metrics_port: int | None = None
+    attached: tuple[str, ...] = ()
+    attaching: tuple[str, ...] = ()
 
 
 class Directory:
@@ -37,6 +42,8 @@ class Directory:
         """The stream's last error, unless it was only an outage."""
         self.changed = asyncio.Event()
         """Set at the next change, and then replaced."""
+        self._held: dict[str, float] = {}
+        """By id, until when each new replica is awaited that has yet to load what others serve."""
 
     @property
     def is_shut_out(self) -> bool:
@@ -48,7 +55,7 @@ class Directory:
         return self.replicas is not None and self.names is not None and not self.is_shut_out
 
     def serving(self, name: str) -> list[Replica]:
-        return (self.replicas or {}).get(name, [])
+        return [each for each in (self.replicas or {}).get(name, []) if each.id not in self._held]
 
     def route(self, name: str) -> list[Replica]:
         """Where a router should send this deployment's requests."""
@@ -63,9 +70,30 @@ class Directory:
             self._announce()
 
     def take_replicas(self, replicas: dict[str, list[Replica]]) -> None:
+        self._hold_back_newcomers(replicas)
         self.replicas, self.refusal = replicas, None
         if self.names is not None:
             self.names |= replicas.keys()
+        self._announce()
+
+    def _hold_back_newcomers(self, replicas: dict[str, list[Replica]]) -> None:
+        """Routers cannot tell an adapter's requests from others. A replica that has had requests stays."""
+        now, held = time.monotonic(), {}
+        for name, listed in replicas.items():
+            if loading := [each for each in listed if each.attaching]:
+                routed = {each.id for each in self.serving(name)}
+                ready = (each for each in listed if each.id in routed or not each.attaching)
+                served = {alias for each in ready for alias in each.attached}
+                for each in loading:
+                    until = self._held.get(each.id, now + ATTACHING_S)
+                    if each.id not in routed and served.intersection(each.attaching) and now < until:
+                        held[each.id] = until
+        if held.keys() - self._held.keys():
+            asyncio.get_running_loop().call_later(ATTACHING_S, self._stop_awaiting, now + ATTACHING_S)
+        self._held = held
+
+    def _stop_awaiting(self, due: float) -> None:
+        self._held = {id: until for id, until in self._held.items() if until > due}
         self._announce()
 
     def follow(self, client: Client, loop: asyncio.AbstractEventLoop) -> None:
@@ -92,8 +120,13 @@ def _by_deployment(starts: list[StartView]) -> dict[str, list[Replica]]:
     replicas: dict[str, list[Replica]] = {}
     for start in sorted(starts, key=lambda start: start.id):
         if start.deployment and start.machine and start.endpoint:
+            attached, attaching = (
+                tuple(alias for alias, each in start.attachments.items() if each.state is state)
+                for state in (AttachmentState.ATTACHED, AttachmentState.ATTACHING)
+            )
+            metrics = start.ports.get("metrics")
             replica = Replica(
-                start.id, start.version, start.machine, start.endpoint, start.ports.get("metrics")
+                start.id, start.version, start.machine, start.endpoint, metrics, attached, attaching
             )
             replicas.setdefault(start.deployment, []).append(replica)
     return replicas

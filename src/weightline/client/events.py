@@ -70,7 +70,7 @@ class Stream(ABC, Generic[Item]):
 
     def _connect(self) -> Attempt:
         reach = self._access.current()
-        self._controllers = reach.controllers
+        self._controllers, self._headers = reach.controllers, reach.headers
         headers = {**reach.headers, "Last-Event-ID": self.last_id} if self.last_id else reach.headers
         attempt = self._controllers.ask(Call("GET", self._path, None, headers, self._timeout_s, stream=True))
         self.last_id = attempt.response.getheader("Last-Event-ID", self.last_id)
@@ -90,6 +90,8 @@ class Stream(ABC, Generic[Item]):
             # A slow controller's events come steadily but late. Only calls can show that.
             if self._controllers.has_better_than(self._attempt.controller):
                 return
+            if self._access.current().headers != self._headers:
+                return  # The new token may see other things.
 
     def _parse(self, events: list[bytes]) -> Iterator[Event]:
         for event in events:

@@ -90,3 +90,23 @@ async def test_an_answer_comes_from_the_address_that_was_asked():
     async with NameServer(directory_of({})).listening("0.0.0.0", port := free_port()):
         answer = await asyncquery.udp(message.make_query("_a._tcp.weightline", "SRV"), "127.0.0.2", 20, port)
     assert answer.rcode() == rcode.NXDOMAIN
+
+
+async def test_a_new_replica_gets_requests_once_it_has_what_the_others_serve(monkeypatch: pytest.MonkeyPatch):
+    directory = Directory()
+
+    def routed(**states: str) -> str:
+        has = {"has": (("sql",), ()), "loads": ((), ("sql",)), "failed": ((), ())}
+        listed = [Replica(id, "m:1", "m0", f"{id}:1", None, *has[state]) for id, state in states.items()]
+        directory.take_replicas({"chat": listed})
+        assert len(discovery.prometheus(directory)) == len(states)
+        return "".join(each.id for each in directory.route("chat"))
+
+    assert routed(a="loads", b="loads") == "ab"
+    assert routed(a="has", b="loads", c="loads", d="loads", e="loads") == "ab"
+    assert routed(a="has", b="loads", c="has", d="failed", e="loads") == "abcd"
+    assert routed(e="loads") == "e"
+    monkeypatch.setattr("weightline.bridge.directory.ATTACHING_S", 0.01)
+    assert routed(e="has", f="loads") == "e"
+    await until(lambda: len(directory.route("chat")) == 2)
+    assert routed(e="has", f="loads") == "ef"

@@ -45,6 +45,11 @@ def test_it_shows_only_what_its_token_may_see(up: Up, tmp_path: Path) -> None:
         eventually(lambda: shown() == {"search/chat", "other"})
         (saved,) = tmp_path.glob("bridge-*.json")
         eventually(lambda: "other" in json.loads(saved.read_text())["replicas"])
+        use(teams)
+        eventually(lambda: shown() == {"search/chat"})
+        eventually(lambda: "other" not in json.loads(saved.read_text())["replicas"])
+        use(described["token"])
+        eventually(lambda: "other" in json.loads(saved.read_text())["replicas"])
 
         cluster.fault("kill", "c0")
         assert restart(teams) is None and shown() is None
