@@ -20,7 +20,7 @@ from weightline.origin.listing import exists, leave_witness, read_listed, whole_
 from weightline.origin.passes import is_pass
 from weightline.origin.providers import Provider
 from weightline.origin.purge import FEW_NAMES, VERSIONS_AT_A_TIME, NeededAmong, Purge, holds_of
-from weightline.origin.tasks import SharedCalls, in_parallel
+from weightline.origin.tasks import SharedCalls, drop, in_parallel
 from weightline.records.base import Data
 from weightline.records.deltas import all_stored
 from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest, check_files
@@ -42,6 +42,10 @@ class Saved(Data):
     """Those that have saved it. An empty id may be any, since claims before release 0.6.0 name none."""
     is_settled: bool = True
     """Otherwise a site has claimed it, and nothing shows that most sites have voted for it."""
+
+
+class WrongBytes(WeightlineError):
+    """A store has a file, but not with the bytes that were saved."""
 
 
 class Origin:
@@ -108,6 +112,40 @@ class Origin:
             except Gone as error:
                 problem = error
         raise _changed(file, problem)
+
+    async def right_chunk(self, file: FileEntry, chunk: int, chunk_list: bytes) -> Buffer:
+        """From any of its copies, which later reads then prefer.
+
+        Clocks order a file's copies, and any publisher can add a link.
+        """
+        offset, problems = chunk * file.chunk_bytes, list[WeightlineError]()
+        length = min(file.chunk_bytes, file.bytes - offset)
+
+        async def read(copy: StoredCopy) -> Buffer | None:
+            try:
+                place = await self.copies.place(copy)
+                pieces = place.bucket.stream(place.key, offset, length, file.bytes, place.version)
+                data = b"".join([piece async for piece in pieces])
+            except Gone:
+                return None
+            except WeightlineError as error:
+                problems.append(error)
+                return None
+            if chunk_list.startswith(hash_chunks(data, file.chunk_bytes), chunk * HASH_BYTES):
+                self._right[file.digest] = copy.key
+                return data
+            problems.append(WrongBytes.of(_changed(file, Gone("has changed")).reason))
+            return None
+
+        self.forget_copies()
+        reads = [asyncio.create_task(read(copy)) async for copy in self._candidates(file)]
+        try:
+            for each in asyncio.as_completed(reads):
+                if data := await each:
+                    return data
+        finally:
+            drop(*reads)
+        raise min(problems, key=lambda e: isinstance(e, WrongBytes), default=_changed(file, Gone("is gone")))
 
     async def prefer_right_copy(self, file: FileEntry, chunk: int) -> None:
         """For a chunk that was read wrong. Clocks order a file's copies, and any publisher can add a link."""
