@@ -9,7 +9,7 @@ one random file at a time at 1 MiB/s. While the origin was away no cold start ra
 |---|---|
 | A `Bucket` that writes and reads both | Claims, votes, registers and lists would be written twice with no order between the two, and a listing could not show that a key is absent |
 | Each caller loops over the stores | The origin is used in about 30 files |
-| **`Stores`, which is the origin, and whose three reading calls fall back** | Chosen. Fetches, gateways and the bases of deltas needed no change. A mirror is a plain `Origin`, so copies, holds, marks and the examiner work on it as they are |
+| **`Stores`, whose three reading calls fall back** | Chosen. At first it was the origin itself, and moved at a promotion, which [went wrong](bugs/promoted_mirror_inherits_checks_itself.md). Fetches, gateways and the bases of deltas needed no change. A mirror is a plain `Origin`, so copies, holds, marks and the examiner work on it as they are |
 
 Writes are in two places: `publish/tee.py` for a publisher, and `controller/leader/upkeep.py` for everything else. The publisher's writes are only a
 shortcut. It leaves no hold in the mirror, and only a controller that has held and then looked calls a version mirrored. So a publisher that dies, lies
@@ -41,8 +41,9 @@ sweep deletes for lack of a record. That costs room.
 A copier can die between its last write and its look for the mark. The scrub therefore repeats the clearing of purged versions.
 
 ## Promotion
-The sites already survive an origin that is set back: votes keep names, and lists, claims and the register are written again. So a promotion only moves
-the one `Bucket` to the mirror's address, and has each site write its claims before it saves. What is new is who learns of it in time:
+The sites already survive an origin that is set back: votes keep names, and lists, claims and the register are written again. So a promotion only
+replaces the origin's object, and has each site write its claims before it saves. [A vote](voted-promotions.md) decides it. What is left is who learns
+of it in time:
 
 | Who might not know | How it learns |
 |---|---|
@@ -52,9 +53,6 @@ the one `Bucket` to the mirror's address, and has each site write its claims bef
 | A save or a purge that is under way | It is tied to the address at which it began, and its next write fails. Cancelling it would have let deletions through that it had decided at the old store |
 
 Restarting the controllers at a promotion would have ended all work in progress at once, but closes the catalog just when the fleet is in trouble.
-
-A version that is acknowledged during the promotion itself, by a site that still reaches the old origin, may lie only there. It is then like one that
-was not mirrored, and adding the old origin as a mirror brings it back.
 
 ## What went wrong
 - Every site at first ran a whole recovery after a promotion. In a site that had just joined, that saved a version which an import had only begun to

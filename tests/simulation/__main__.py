@@ -17,6 +17,7 @@ from tests.support.simulation.attachments import simulate_attachments
 from tests.support.simulation.contests import simulate_contest
 from tests.support.simulation.deadlines import simulate_deadlines
 from tests.support.simulation.disasters import simulate_disasters
+from tests.support.simulation.elections import simulate_elections
 from tests.support.simulation.giving_way import simulate_giving_way
 from tests.support.simulation.groups import simulate_groups
 from tests.support.simulation.hardware import simulate_hardware
@@ -66,6 +67,7 @@ def main() -> None:
         ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
         ("--names", simulate_names, "simulate sites that save, retire and purge the same names"),
         ("--mirrors", simulate_mirrors, "simulate the same with a mirror, while both stores lose files"),
+        ("--elections", simulate_elections, "simulate rival promotions with no force, beside publishes"),
         ("--promotions", simulate_promotions, "simulate the promotion of a mirror while a site is cut off"),
         ("--set-back", simulate_set_back, "simulate an origin that is restored while sites are apart"),
         ("--summaries", simulate_summaries, "simulate what sites hear of each other as leaders change"),

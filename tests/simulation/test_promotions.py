@@ -1,7 +1,9 @@
-"""The seeded simulation of a mirror's promotion, and that its judge notices what it should."""
+"""The seeded simulations of promotions, that their judges notice what they should, and single stories."""
 
 import pytest
 
+from tests.support.simulation import apart
+from tests.support.simulation.promotion_stories import STORIES
 from tests.support.simulation.running import run
 
 BREAKAGES = {
@@ -11,16 +13,11 @@ ballot = quorum.Ballot
 quorum.Ballot = lambda *fields: ballot(*fields[:3])
 """,
     "a site that is cut off promotes": """
-from weightline.controller import promotion
-promotion.is_majority = lambda *_: True
-async def never(self):
-    return False
-async def nothing(self, *_):
-    pass
-promotion.Promotion._origin_answers = never
-from weightline.origin.bucket import Bucket
-put = Bucket.put
-Bucket.put = lambda self, key, data: nothing(self) if "promoted" in key else put(self, key, data)
+import asyncio
+from weightline.controller import election, origin_survey, promotion
+promotion.is_majority = election.is_majority = lambda *_: True
+origin_survey.OriginSurvey.who_reaches = lambda *_: asyncio.sleep(0, "")
+promotion.check_writable = promotion.Promotion._leave_mark = lambda *_: asyncio.sleep(0)
 """,
     "a file is deleted before every site": """
 from weightline.controller.promotion import Promotion
@@ -31,7 +28,7 @@ Promotion.one_origin = lambda self, deleting=False: one_origin(self)
 from weightline.origin.stores import Stores
 async def never(self, records):
     return []
-Stores.look_for_marks = never
+Stores.find_promotion = never
 Stores.with_those_of = lambda self, *_, but: [self.origin]
 """,
 }
@@ -48,3 +45,14 @@ def test_the_simulation_of_promotions_notices(invariant):
         run("--promotions", "--first", first, "--seeds", 1, before=BREAKAGES[invariant]) for first in range(8)
     )
     assert any(f"AssertionError: {invariant}" in failures for _, failures in runs)
+
+
+def test_each_epoch_has_one_origin_and_that_has_every_acknowledged_version():
+    counts, failures = run("--elections", "--seeds", 4)
+    assert "failures" not in counts, failures
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_the_story_ends_well(story):
+    result = apart.tell("promotion_stories", story)
+    assert result.returncode == 0, result.stderr[:6000]

@@ -1,12 +1,14 @@
 """What controllers that cannot hear each other learn from the origin: which catalog is the current one.
 
 A controller's own disk cannot say that the cluster has grown since, nor that a later generation has begun
-behind a cut. So the leader keeps its list of controllers, with its generation, at the origin.
+behind a cut. So the leader keeps its list of controllers, with its generation, at the origin, and in each
+mirror, which may become the origin while the cluster is down.
 """
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from time import monotonic
 
@@ -14,12 +16,14 @@ from msgspec.structs import replace
 
 from weightline.catalog.catalog import Catalog
 from weightline.common import checked_json
+from weightline.common.waiting import within
 from weightline.etcd.gossip import Membership
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket
 from weightline.origin.stores import Stores
 from weightline.origin.uses import STILL_INDEXED
 from weightline.records.levels import INDEX_LEVEL
+from weightline.records.mirrors import Mirror
 from weightline.records.reasons import Code, WeightlineError
 
 LOOK_EVERY_S = 1.0
@@ -33,20 +37,29 @@ log = logging.getLogger(__name__)
 
 
 class Beacon:
-    def __init__(self, catalog: Catalog, stores: Stores, cluster: Callable[[], str]) -> None:
+    def __init__(
+        self,
+        catalog: Catalog,
+        stores: Stores,
+        cluster: Callable[[], str],
+        recalled: Callable[[], Iterable[Mirror]],
+    ) -> None:
         """`cluster` gives the id, or nothing in a guest or a drill, which may not write to the origin."""
         self._catalog, self._replica = catalog, catalog.replica
         self._stores = stores
         self._cluster = cluster
-        self._told: object = None
-        self._rivals: dict[str, float] = {}
+        self._recalled = recalled
+        """The mirrors that this controller knows of while the catalog is closed."""
+        self._told: dict[Bucket, Membership] = {}
+        self._rivals: dict[Bucket, dict[str, float]] = {}
         """The keys of later generations, and when each was first read."""
-        self._writing = asyncio.Lock()
+        self._writing = defaultdict[Bucket, asyncio.Lock](asyncio.Lock)
 
     async def run(self) -> None:
         rejoin, has_looked = self._replica.rejoin, False
         while True:
             if rejoin.awaits_origin:
+                await self._stores.find_promotion(self._recalled())
                 has_looked |= await self.look(CLOSED_PATIENCE_S)
             elif rejoin.absent(now := monotonic()) or rejoin.is_left_behind(now) or not has_looked:
                 has_looked |= await self.look()
@@ -65,26 +78,35 @@ class Beacon:
         return False
 
     async def tell(self) -> None:
-        """Tries for a moment to bring the origin's list up to date."""
+        """Tries for a moment to bring each store's list up to date."""
+        await asyncio.gather(*map(self._tell, [self._stores.origin.bucket, *self._mirrors()]))
+
+    def _mirrors(self) -> list[Bucket]:
+        return [each.bucket for each in self._stores.mirrors if not each.is_away]
+
+    async def _tell(self, bucket: Bucket) -> None:
         catalog, rejoin = self._catalog, self._replica.rejoin
         with _whatever_the_origin_does():
-            async with asyncio.timeout(PATIENCE_S), self._writing:
+            async with asyncio.timeout(PATIENCE_S), self._writing[bucket]:
                 own = replace(rejoin.own.membership, generation=catalog.generation)
                 is_latest = catalog.loaded and rejoin.known_generation(monotonic()) == own.generation
-                bucket = self._stores.origin.bucket
-                if is_latest and ((own, bucket) != self._told or self._rivals) and self._cluster():
+                is_due = own != self._told.get(bucket) or self._rivals.get(bucket)
+                if is_latest and is_due and self._cluster():
                     await self._write(bucket, own)
-                    self._told = own, bucket
+                    self._told[bucket] = own
 
     async def foretell(self, grown: Membership) -> None:
         """Comes before the commit, so that no other controller has a write of which the origin is unaware."""
         if self._cluster():
             content = checked_json.encode(replace(grown, generation=self._catalog.generation))
+            key = f"{self._folder}/{layout.new_id()}"
             try:
-                await self._stores.origin.bucket.put(f"{self._folder}/{layout.new_id()}", content)
+                await self._stores.origin.bucket.put(key, content)
             except WeightlineError as error:
                 message = f"a cluster of one controller gains another only once the origin knows: {error}"
                 raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+            copies = (within(each.put(key, content), PATIENCE_S) for each in self._mirrors())
+            await asyncio.gather(*copies, return_exceptions=True)  # `tell` makes up for those that fail.
 
     async def announce_generation(self) -> None:
         """If a majority was left out, it has had the time to read of that when this returns."""
@@ -99,10 +121,12 @@ class Beacon:
             suffix = STILL_INDEXED * (is_upgraded and all(key.endswith(STILL_INDEXED) for key in found))
             await bucket.put(f"{self._folder}/{layout.new_id()}{suffix}", checked_json.encode(own))
         rejoin, now = self._replica.rejoin, monotonic()
-        self._rivals = {k: self._rivals.get(k, now) for k in found if found[k].generation > own.generation}
+        rivals = self._rivals.get(bucket, {})
+        rivals = {key: rivals.get(key, now) for key in found if found[key].generation > own.generation}
+        self._rivals[bucket] = rivals
         is_unanimous = not rejoin.absent(now) and rejoin.known_generation(now) == own.generation
         for key, each in found.items():
-            is_lost = is_unanimous and now - self._rivals.get(key, now) > LATE_NEWS_S
+            is_lost = is_unanimous and now - rivals.get(key, now) > LATE_NEWS_S
             if is_lost or (each.generation, each.version) < (own.generation, own.version):
                 await bucket.delete(key)
 

@@ -12,6 +12,7 @@ from weightline.controller.absentees import Absentees
 from weightline.controller.backups import Backups
 from weightline.controller.clock import STARVED_STRETCH, TICK_S, TOLERANCE_S
 from weightline.controller.departures import Departures
+from weightline.controller.election import Election
 from weightline.controller.expiry import Expiry
 from weightline.controller.health import Health
 from weightline.controller.hearing import Hearing
@@ -22,10 +23,20 @@ from weightline.controller.leader.scrub import Scrub
 from weightline.controller.leader.upkeep import Upkeep
 from weightline.controller.lost_names import LostNames
 from weightline.controller.mesh import Mesh
-from weightline.controller.messages import AgentNews, Ask, BetweenControllers, Decided, Guide, Submit
+from weightline.controller.messages import (
+    AgentNews,
+    Ask,
+    BetweenControllers,
+    Decided,
+    Guide,
+    Probe,
+    Probed,
+    Submit,
+)
 from weightline.controller.mirrors import Mirrors
 from weightline.controller.neighbours import keep_telling_neighbours
 from weightline.controller.origin_probe import OriginProbe
+from weightline.controller.origin_survey import OriginSurvey
 from weightline.controller.origin_tokens import OriginTokens
 from weightline.controller.pass_holders import keep_suspending_lost_holders
 from weightline.controller.promotion import Promotion
@@ -214,7 +225,9 @@ class Core:
         self.mirrors: Mirrors = Mirrors(self)
         self.upkeep: Upkeep = Upkeep(self, self.mirrors, lambda: self.promotion.one_origin(deleting=True))
         self._scrub = Scrub(self, self.mirrors, self.upkeep)
-        self.promotion: Promotion = Promotion(self, self.mirrors, self.upkeep)
+        self._origin_survey = OriginSurvey(self, self._mesh)
+        self.election = Election(self, self._origin_survey.who_reaches)
+        self.promotion: Promotion = Promotion(self, self.mirrors, self.upkeep, self.election)
         self.store_risks = StoreRisks(self, self.mirrors)
 
     def _build_retention(self) -> None:
@@ -252,6 +265,7 @@ class Core:
                 self.mirrors.run,
                 self.keep_up_stores,
                 self.promotion.run,
+                self.election.run,
                 self.store_risks.run,
             ):
                 tasks.create_task(work())
@@ -332,7 +346,7 @@ class Core:
         notices += (
             self.origin_probe.notices() + self.origin_tokens.notices() + self._expiry.notices(self.now())
         )
-        notices += self.mirrors.notices() + self.promotion.notices()
+        notices += self.mirrors.notices() + self.promotion.notices() + self.election.notices()
         if problem := self.tokens.problem():
             notices.append(f"on {self.config.name}, {problem}")
         if abs(skew_s := self._clock.wall() - self.now()) > 2 * TOLERANCE_S:
@@ -418,6 +432,8 @@ class Core:
                 self._submitter.decided(message)
             case Ask():
                 self._questions.pass_on(sender, message)
+            case Probe() | Probed():
+                self._origin_survey.receive(sender, message)
             case Answer():
                 self._questions.answered(message)
             case _ if isinstance(message, AboutSites):

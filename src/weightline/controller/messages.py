@@ -73,4 +73,18 @@ class Ask(Data, tag="ask"):
     ask: Query
 
 
-BetweenControllers = PeerHeartbeat | AgentNews | Guide | Submit | Decided | Ask | Answer | AboutSites
+class Probe(Data, tag="probe"):
+    """Asks a controller whether it reaches the origin of that epoch."""
+
+    id: int
+    epoch: int
+
+
+class Probed(Data, tag="probed"):
+    id: int
+    reaches: bool
+
+
+BetweenControllers = (
+    PeerHeartbeat | AgentNews | Guide | Submit | Decided | Ask | Answer | Probe | Probed | AboutSites
+)

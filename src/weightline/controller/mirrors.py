@@ -293,9 +293,9 @@ class Mirrors:
         except Exception as error:  # Nothing that a mirror answers may stop the controller.
             self._problems[mirror.id] = str(error) or "it does not answer"
         mirror.is_away = mirror.id in self._problems
-        if await self._stores.find_promotion([mirror.record]):
-            return
-        if self._sites.home.leads and not (mirror.is_away or self._core.recovery.is_drill):
+        await self._stores.find_promotion([mirror.record])
+        is_barred = mirror.is_away or mirror not in self._stores.mirrors or self._core.recovery.is_drill
+        if self._sites.home.leads and not is_barred:
             try:
                 await within(self._copy_records(mirror), 3 * ANSWER_S)
             except Exception as error:

@@ -28,6 +28,7 @@ from weightline.origin import neighbours
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.layout import Claim
 from weightline.origin.listing import leave_witness
+from weightline.origin.marks import Follower
 from weightline.origin.store import Origin, Saved
 from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
@@ -104,9 +105,10 @@ class Recovery:
         self._only_listed: dict[int, list[Ruling]] = {}
         """By the present generation, once its lists at the origin are read: what the catalog then lacked."""
         self.hear_missed_rulings: Callable[[], Awaitable[None]]
-        self.beacon = Beacon(catalog, stores, self._id_at_origin)
+        self.beacon = Beacon(catalog, stores, self._id_at_origin, lambda: self._lasting.mirrors.values())
         catalog.replica.before_opening_alone = self._look_for_other_controllers
         catalog.replica.before_growing = self._foretell_growth
+        stores.follower = self._follower
         stores.check_writable = lambda: self.refuse_in_drill("write to the origin")
 
     async def run(self) -> None:
@@ -129,9 +131,9 @@ class Recovery:
         )
 
     async def lists_at_origin(
-        self, clusters: Collection[str] | None = None, but: Collection[str] = ()
+        self, clusters: Collection[str] | None = None, but: Collection[str] = (), origin: Origin | None = None
     ) -> dict[str, Lasting]:
-        return await self._lists.read(clusters, but)
+        return await self._lists.at((origin or self._stores.origin).bucket).read(clusters, but)
 
     async def facts_in(self, store: Origin) -> Lasting:
         """This cluster's, as that store has them."""
@@ -307,6 +309,12 @@ class Recovery:
         elif is_vouched_for or not (is_a_guest and label and label.format < SOLE_GUESTS_LEVEL):
             self._catalog.replica.rejoin.awaits_origin = False
 
+    def _follower(self) -> Follower:
+        """A predecessor that comes back to life is a separate cluster, once its heir has recovered."""
+        catalog, facts = self._catalog, self.facts
+        lost = (catalog.predecessors | facts.predecessors) if catalog.recovering or self.is_drill else ()
+        return Follower({catalog.cluster, facts.cluster, *lost}, dict(catalog.state.sites or facts.sites))
+
     async def _foretell_growth(self, grown: Membership) -> None:
         if self._is_guest and len(grown.members) > 1:
             message = (
@@ -328,9 +336,9 @@ class Recovery:
         catalog = self._catalog
         try:
             await catalog.barrier()
-            generation, mirrors = catalog.generation, self._mirrors_to_ask()
-            silent = await self._stores.look_for_marks(mirrors)
-            promoted, stores = self._stores.promoted, self._stores.with_those_of(mirrors, but=silent)
+            generation, mirrors, follower = catalog.generation, self._mirrors_to_ask(), self._follower()
+            silent = await self._stores.find_promotion(mirrors)
+            stores = self._stores.with_those_of(mirrors, but=silent)
             self._stores.origin.damaged_claims.clear()
             facts, beyond, inherited = self.facts, list[Saved](), set[str]()
             if self._is_guest:
@@ -355,7 +363,8 @@ class Recovery:
                 await self._adopt(foreign)
             await self._repeat(self._lost(facts))
             self.remember(facts)
-            if self._stores.promoted is not promoted or _ids(self._mirrors_to_ask()) - _ids(mirrors):
+            has_learnt = _ids(self._mirrors_to_ask()) - _ids(mirrors) or self._follower() != follower
+            if self._stores.origin is not stores[0] or (has_learnt and catalog.recovering):
                 return await self.recover(of_all)
             awaited = [] if self.is_drill else silent
             doubt = await self._doubt_of_facts(stores) if mirrors and not (awaited or self.is_drill) else ""

@@ -11,13 +11,15 @@ from msgspec.structs import replace
 from weightline.catalog import succession
 from weightline.controller.core import Core
 from weightline.controller.recovery import savers_of
-from weightline.etcd.backup import check_backup, records_in
+from weightline.etcd.backup import BackupInfo, check_backup, records_in
 from weightline.etcd.lasting import Lasting
 from weightline.etcd.reconciling import Keys
 from weightline.origin import layout, neighbours
+from weightline.origin.marks import Follower
+from weightline.origin.store import Origin
 from weightline.policy.sites.places import is_guest
 from weightline.records.machines import Enrolment
-from weightline.records.mirrors import Mirror
+from weightline.records.mirrors import Mirror, latest_promotion
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.versions import Archived, Version
@@ -45,19 +47,18 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
     digests = {name: version.digest for name, version in known.items() if version.packed.file_count}
     facts, saved = core.recovery.facts, frozenset(known) or None
     lists, has_read_facts = dict[str, Lasting](), False
+    origin = await _origin_of(core, info, inside) if drill or take_over else core.origin
     try:
         lists = await core.recovery.lists_at_origin(
-            None if drill or take_over else [facts.cluster, info.cluster]
+            None if drill or take_over else [facts.cluster, info.cluster], origin=origin
         )
         facts = facts.merged(lists.get(facts.cluster, Lasting()))
         # A guest's are kept by a trusted site, even if it has an origin of its own.
         was_guest = any(is_guest(each.sites) for each in (facts, lists.get(info.cluster, facts)))
-        has_read_facts = not (was_guest or inside.is_a_guests)
+        has_read_facts = not (was_guest or is_guest(inside.sites))
         if drill or take_over:
             for lost in (
-                await neighbours.inherited_by(
-                    core.origin.bucket, lists.keys() & {facts.cluster, info.cluster}
-                )
+                await neighbours.inherited_by(origin.bucket, lists.keys() & {facts.cluster, info.cluster})
                 & lists.keys()
             ):
                 lists[lost] = _without_decisions(lists[lost])
@@ -67,7 +68,7 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
             # What this controller saw in the catalog that is now lost is as good as that catalog's word.
             noted = core.lost_names.confirmed_among(inside.digests) if info.cluster == facts.cluster else ()
             among = set(map(layout.hashed, versions.difference(noted))) if is_plain else None
-            claimed = await core.origin.saved_beyond((), among=among)
+            claimed = await origin.saved_beyond((), among=among)
             manifests = (each.claim.manifest for each in claimed)
             digests = {each.version: Archived.of(each).identity for each in manifests}
             # A claim that names no cluster would make every new one seem to be in use.
@@ -90,8 +91,9 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
     is_new = core.replica.describe().may_bootstrap
     restorer = succession.Restorer(facts, core.recovery.is_drill, heard, is_new, saved)
     succession.check_purpose(backup, restorer, drill, take_over)
-    # Only the recovery asks the mirrors, since a restore that is refused must follow nobody's promotion.
-    has_mirrors = inside.has_mirrors or any(each.mirrors for each in (facts, lists.get(info.cluster, facts)))
+    has_mirrors = bool(inside.mirrors) or any(
+        each.mirrors for each in (facts, lists.get(info.cluster, facts))
+    )
     if drill or take_over:
         facts, lost_keys = succession.inherit(backup, facts, lists, drill)
         return RestorePlan(versions, facts, lost_keys, has_mirrors)
@@ -107,6 +109,18 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
     )
     may_lack_facts = not ((has_read_facts and not has_mirrors) or is_up_to_date)
     return RestorePlan(versions, facts.merged(Lasting(predecessors=info.predecessors)), None, may_lack_facts)
+
+
+async def _origin_of(core: Core, info: BackupInfo, inside: "_Inside") -> Origin:
+    """The backup's cluster's. Only the recovery follows a promotion, since the restore may yet be refused."""
+    follower = Follower({info.cluster, *info.predecessors}, inside.sites)
+    marked, _ = await core.stores.marked_among(inside.mirrors, lambda: follower)
+    promoted = latest_promotion([*inside.mirrors, *marked])
+    return (
+        core.stores.open_as_origin(promoted)
+        if promoted and promoted.epoch > core.stores.epoch
+        else core.origin
+    )
 
 
 def _without_decisions(facts: Lasting) -> Lasting:
@@ -125,8 +139,8 @@ class _Inside(NamedTuple):
     digests: dict[str, str]
     """By version."""
     keys: frozenset[tuple[str, str]]
-    is_a_guests: bool
-    has_mirrors: bool
+    sites: dict[str, Site]
+    mirrors: list[Mirror]
 
 
 def _read(backup: Path) -> _Inside:
@@ -139,5 +153,5 @@ def _read(backup: Path) -> _Inside:
     keys = frozenset(
         (each.name, each.credential) for each in rest if type(each) is Enrolment and each.credential
     )
-    is_a_guests = any(type(each) is Site and each.own and each.guest for each in rest)
-    return _Inside(digests, keys, is_a_guests, Mirror in map(type, rest))
+    sites = {each.name: each for each in rest if type(each) is Site}
+    return _Inside(digests, keys, sites, [each for each in rest if type(each) is Mirror])

@@ -21,7 +21,7 @@
     fleets/ID/names/    the register of that fleet's versions, which shows that a name is free
     imports/...         the versions that each site may be using, as origin/imports.py says
     mirrors/ID/...      in a mirror, that cluster has added it
-    promoted/ID/EPOCH   that mirror, which is this store, has been made the origin
+    promoted/ID/...     that mirror, which is this store, has been made the origin; see marks.py
     device              at the own origin, no object, but the name of the disk that it serves
     hints/HASH          shortcuts for publishers; losing one costs only time
     scopes/HOLDER       at the own origin, the team of a pass's holder, or nothing if it has none
@@ -327,10 +327,6 @@ def savers_in(keys: Iterable[str]) -> dict[str, set[str]]:
         if found:
             savers.setdefault(f"{name}.json", set()).add(cluster)
     return savers
-
-
-def promotion_key(mirror: str, epoch: int) -> str:
-    return f"{PROMOTED}/{mirror}/{epoch}"
 
 
 def scope_key(holder: str) -> str:

@@ -186,7 +186,7 @@ def _no_source(file: FileEntry) -> _NoSource:
 
 async def check_mirror(mirror: MirrorStore, stores: Sequence[Origin], clusters: Collection[str]) -> None:
     """Raises unless it takes writes, is no other fleet's, and is none of `stores`, the origin first."""
-    url, probe = mirror.record.url, f"{layout.FORMAT}/probes/{layout.new_id()}"
+    url, probe = mirror.record.url, _new_probe()
     try:
         theirs, ours = await in_parallel(_clusters_in, (mirror, stores[0]))
         if theirs and theirs.isdisjoint({*ours, *clusters}):
@@ -207,6 +207,18 @@ async def check_mirror(mirror: MirrorStore, stores: Sequence[Origin], clusters: 
         await leave_witness(mirror.bucket)
     except Gone:
         raise WeightlineError(Code.BAD_REQUEST, f"{url} answers 404; check that it exists") from None
+
+
+async def check_writable(mirror: MirrorStore) -> None:
+    try:
+        await mirror.bucket.put(probe := _new_probe(), b"")
+    except Gone:
+        raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{mirror.record.url} answers 404") from None
+    await mirror.bucket.delete(probe)
+
+
+def _new_probe() -> str:
+    return f"{layout.FORMAT}/probes/{layout.new_id()}"
 
 
 async def _clusters_in(store: Origin) -> set[str]:

@@ -22,11 +22,13 @@ from weightline.common.config import OriginAccess
 from weightline.common.waiting import within
 from weightline.net.network import Network
 from weightline.origin.errors import Gone
-from weightline.origin.layout import PROMOTED, Claim
+from weightline.origin.layout import Claim
+from weightline.origin.marks import Follower, marks_in
 from weightline.origin.providers import PROMOTED_FROM, Provider
 from weightline.origin.store import Origin
+from weightline.policy.sites.places import NOT_ALLOWED_HERE
 from weightline.records.manifests import FileEntry
-from weightline.records.mirrors import Mirror, in_use
+from weightline.records.mirrors import Mirror, in_use, latest_promotion
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Taken
 
@@ -65,6 +67,8 @@ class Stores:
         """Hears the SHA-256 of a file that the origin lacks, or that any store has wrong."""
         self.check_writable: Callable[[], None] = lambda: None
         """Raises to forbid a write to any store."""
+        self.follower: Callable[[], Follower] = Follower
+        self._were_origins: set[str] = set()
         self._configured = self._guarded(configured).bucket.access
         self._mirrors: list[MirrorStore] = []
         self._preferred, self._leading = [configured], configured
@@ -86,6 +90,15 @@ class Stores:
     def epoch(self) -> int:
         return self.promoted.epoch if self.promoted else 0
 
+    def require_place_for(self, only_in: tuple[str, ...]) -> None:
+        """A promoted mirror keeps its region. Without one it takes every version, as any origin does."""
+        if (mirror := self.promoted) and mirror.places and not mirror.admits(only_in):
+            message = (
+                f"the origin is the promoted mirror {mirror.name}, which lies in {mirror.places[0]}, "
+                f"so it may not hold a version that is only for {', '.join(only_in)}"
+            )
+            raise WeightlineError(Code.FORBIDDEN, message, NOT_ALLOWED_HERE)
+
     def follow(self, records: Iterable[Mirror], first: str = "") -> None:
         """`first` names the mirror to try before the origin."""
         self.follow_promotion(records := list(records))
@@ -101,19 +114,21 @@ class Stores:
 
     def follow_promotion(self, records: Iterable[Mirror]) -> None:
         """It never goes back, since a catalog may be restored from before one."""
-        known = (each for each in (self.promoted, *records) if each and each.epoch)
-        latest = max(known, key=lambda each: (each.epoch, each.id), default=None)
-        if latest is None or latest is self.promoted:
+        known = [each for each in (self.promoted, *records) if each and each.epoch]
+        self._were_origins.update(each.id for each in known)
+        before, self.promoted = self.promoted, latest_promotion(known)
+        if self.promoted is None or (before and before.id == self.promoted.id):
             return
-        for replaced in (self.origin, *(each for each in self._mirrors if each.id == latest.id)):
+        for replaced in (self.origin, *(each for each in self._mirrors if each.id == self.promoted.id)):
             replaced.bucket.check_writable = refuse_after_promotion
-        old = self.origin.bucket
-        self.promoted = latest
-        self.origin = self._guarded(
-            Origin(self._access_as_origin(latest), old.network, token=old.given_token)
-        )
-        self.origin.hashed_as = latest.id
+        self.origin = self.open_as_origin(self.promoted)
         self.follow([each.record for each in self._mirrors], self._first)
+
+    def open_as_origin(self, record: Mirror) -> Origin:
+        own = self.origin.bucket
+        origin = Origin(self._access_as_origin(record), own.network, token=own.given_token)
+        origin.hashed_as = record.id
+        return self._guarded(origin)
 
     def _access_as_origin(self, record: Mirror) -> OriginAccess:
         """The configuration counts once it names that store. Before, it would lead back to the old origin."""
@@ -136,27 +151,41 @@ class Stores:
         store.bucket.check_writable = lambda: self.check_writable()
         return store
 
-    async def find_promotion(self, records: Iterable[Mirror]) -> bool:
-        """Follows the mark in any of these mirrors that answers soon, and says whether there was one."""
-        before = self.promoted
-        await self.look_for_marks(records)
-        return self.promoted is not before
+    async def find_promotion(self, records: Iterable[Mirror]) -> list[str]:
+        """Follows the marks in these mirrors, and names those that are silent, and so may have one."""
+        self.follow_promotion(records := list(records))
+        found, silent = await self.marked_among(records, self.follower)
+        # Release 0.9.0 could leave a mark for a promotion that had failed, so one with no vote wins no tie.
+        self.follow_promotion([each for each in found if each.vote or each.epoch > self.epoch])
+        return silent
 
-    async def look_for_marks(self, records: Iterable[Mirror]) -> list[str]:
-        """Follows any that it finds, and names the mirrors that are silent, and so may have one."""
+    async def marked_among(
+        self, records: Iterable[Mirror], follower: Callable[[], Follower]
+    ) -> tuple[list[Mirror], list[str]]:
+        """The promotions that these mirrors show, and the names of those that do not answer soon."""
 
         async def look(record: Mirror) -> str:
             store = self._store_of(record)
             with suppress(Gone, WeightlineError, TimeoutError):
                 if not store.is_away:
-                    marks = await within(store.bucket.sizes(f"{PROMOTED}/{store.id}"), ANSWER_S)
-                    epochs = (int(epoch) for key in marks if (epoch := key.rpartition("/")[2]).isdecimal())
-                    self.follow_promotion(replace(record, epoch=epoch) for epoch in epochs)
+                    if marks := await within(marks_in(store.bucket), ANSWER_S):
+                        found.extend(follower().promotions_of(record, marks))
                     return ""
             return record.name
 
-        self.follow_promotion(records := list(records))
-        return [*filter(None, await asyncio.gather(*map(look, in_use(records))))]
+        found: list[Mirror] = []
+        return found, [*filter(None, await asyncio.gather(*map(look, in_use(records))))]
+
+    async def require_mere_mirror(self, store: MirrorStore) -> None:
+        """Before a deletion there. A store that was this fleet's origin, or its replica, has old marks."""
+        for mark in await marks_in(store.bucket, surely=True):
+            if mark.mirror not in self._were_origins:
+                whose = f"cluster {mark.cluster}" if mark.cluster else "a cluster"
+                message = (
+                    f"{whose} has made mirror {store.record.name} its origin, so nothing is deleted there; "
+                    "unless that is a site of this fleet, add another mirror, and remove this one"
+                )
+                raise WeightlineError(Code.CONFLICT, message)
 
     def with_those_of(self, records: Iterable[Mirror], but: Container[str]) -> list[Origin]:
         """The origin, and then the mirrors of these records, which it may not follow yet."""

@@ -15,7 +15,7 @@ from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.imports import ImportMark, ImportRound, ImportTrace
 from weightline.records.leases import Lease
 from weightline.records.machines import Enrolment, Errands, Inventory, Machine
-from weightline.records.mirrors import Mirror, ScrubPlace, Stored
+from weightline.records.mirrors import Bid, Mirror, ScrubPlace, Stored
 from weightline.records.names import version_of
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.reasons import Code, WeightlineError
@@ -77,7 +77,7 @@ _REASONS = {
 _NamedAfterVersions = Version | LastUse
 _OfMachines = Machine | Inventory | Errands | Enrolment | Lease | Custody | Demand | PodAccess | PodGroup
 _OfSites = Ruling | Taken | Retention | Consent | Site | Invitation | Standing | Split | Dealings
-_OfStores = Mirror | Stored | ScrubPlace | ImportRound | ImportMark | ImportTrace
+_OfStores = Mirror | Bid | Stored | ScrubPlace | ImportRound | ImportMark | ImportTrace
 _Needless = _OfMachines | _OfSites | _OfStores | DeletedDeployments | Team | NamedToken | LoggedChange
 """A new kind of record fails the check of types until it is listed here or read in `_needs_of`."""
 

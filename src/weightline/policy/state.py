@@ -19,7 +19,7 @@ from weightline.records.imports import ImportMark, ImportRound, ImportTrace
 from weightline.records.leases import Lease
 from weightline.records.loads import Wanted
 from weightline.records.machines import Enrolment, Errands, Inventory, Machine
-from weightline.records.mirrors import Mirror, ScrubPlace, Stored
+from weightline.records.mirrors import Bid, Mirror, ScrubPlace, Stored
 from weightline.records.names import delta_name, is_delta, model_of, target_of, version_of
 from weightline.records.parts import copy_names, part_manifests, part_names, part_record
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
@@ -126,6 +126,7 @@ class CatalogState:
         self.tokens: dict[str, NamedToken] = {}
         self.changes: dict[str, LoggedChange] = {}
         self.mirrors: dict[str, Mirror] = {}
+        self.bids: dict[str, Bid] = {}
         self.stored: dict[str, Stored] = {}
         self.scrub_places: dict[str, ScrubPlace] = {}
         self.tables: dict[type, dict[str, Any]] = {
@@ -163,6 +164,7 @@ class CatalogState:
             NamedToken: self.tokens,
             LoggedChange: self.changes,
             Mirror: self.mirrors,
+            Bid: self.bids,
             Stored: self.stored,
             ScrubPlace: self.scrub_places,
         }

@@ -147,7 +147,6 @@ class Publisher:
             given if isinstance(given, str) else list(map(os.fspath, given))
             for given in (include, exclude, accept)
         )
-        stores = self._stores_for(terms.only_in, (each for each in mirrors() if each.state != "away"))
         attempts_left = _ATTEMPTS
         plans: list[PublishPlan] = []
 
@@ -158,6 +157,9 @@ class Publisher:
             plans.append(plan)
 
         while True:
+            # Anew for each attempt, since a promotion may be why the last one failed.
+            stores = self._stores_for(terms.only_in, (each for each in mirrors() if each.state != "away"))
+            stores.require_place_for(terms.only_in)
             patches: list[PatchBody] = []
             entries = _run(
                 upload(

@@ -11,7 +11,7 @@ from weightline.records.imports import ImportMark, ImportRound, ImportTrace
 from weightline.records.leases import Lease
 from weightline.records.levels import LEVEL
 from weightline.records.machines import Enrolment, Errands, Inventory, Machine
-from weightline.records.mirrors import Mirror, ScrubPlace, Stored
+from weightline.records.mirrors import Bid, Mirror, ScrubPlace, Stored
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.reasons import Code, Reason
 from weightline.records.retention import LastUse, Retention
@@ -91,6 +91,7 @@ LiveRecord = (
     | NamedToken
     | LoggedChange
     | Mirror
+    | Bid
     | Stored
     | ScrubPlace
 )

@@ -13,7 +13,7 @@ from weightline.records.deployments import Deployment, DeploymentChanges, RollLi
 from weightline.records.imports import ImportRound
 from weightline.records.machines import Duty, MachineSpec, Node
 from weightline.records.manifests import Manifest
-from weightline.records.mirrors import Mirror, ScrubPlace, Stored
+from weightline.records.mirrors import Bid, Mirror, ScrubPlace, Stored
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds, PodRequest
 from weightline.records.reasons import Reason
 from weightline.records.reports import Holding
@@ -66,6 +66,8 @@ class SaveVersion(Data, tag=True):
     published_from: str = ""
     published_by: str = ""
     """These four are as in `Version`."""
+    epoch: int | None = None
+    """That of the origin at which it was claimed. A promotion that has begun since refuses a new version."""
 
 
 class WarmVersion(Data, tag=True):
@@ -194,6 +196,11 @@ class RecordStores(Data, tag=True):
     """A mirror's record is merged with the known one, and the others replace theirs."""
 
     records: tuple[Mirror | Stored | ScrubPlace, ...]
+
+
+class Vote(Data, tag=True):
+    bid: Bid
+    step: Literal["cast", "win", "withdraw"]
 
 
 class Asker(Data):
@@ -524,6 +531,7 @@ Command = (
     | AboutImports
     | RecordDamage
     | RecordStores
+    | Vote
     | SetDeployment
     | ChangeDeployment
     | DeleteDeployment

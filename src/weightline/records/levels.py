@@ -9,6 +9,8 @@ from weightline.records.reasons import Code, WeightlineError
 
 LEVEL = 6
 """That of this release. Compare with the level that brought a feature, and never with this one."""
+VOTED_PROMOTIONS_LEVEL = 6
+"""That of 0.10.0, from which the sites vote on a promotion."""
 MIRRORS_LEVEL = 5
 """That of 0.9.0, which brought mirrors."""
 STANDBYS_LEVEL = 5

@@ -36,8 +36,10 @@ class Mirror(Data, tag="mirror"):
     removed: bool = False
     epoch: int = 0
     """Above 0 once it has been promoted, which outranks every other change. The highest is the origin."""
+    vote: str = ""
+    """The name of the bid that promoted it. Release 0.9.0 held no vote."""
     seats: dict[str, int] = {}
-    """The sites that could follow its promotion, each with the epoch for which it has written its records."""
+    """The sites that have written their records to it as the origin, each with the epoch."""
 
     @property
     def id(self) -> str:
@@ -51,12 +53,30 @@ class Mirror(Data, tag="mirror"):
     def merged(self, other: "Mirror | None") -> "Mirror":
         def rank(each: Mirror) -> tuple[object, ...]:
             settings = msgpack.encode(replace(each, seats={}), order="sorted")
-            return each.epoch, each.tenure, each.removed, each.serial, settings
+            return each.epoch, each.vote, each.tenure, each.removed, each.serial, settings
 
         later = max(both := (self, other or self), key=rank)
         return replace(
             later, seats=dict(sorted(s for e in both if e.id == later.id for s in e.seats.items()))
         )
+
+
+class Bid(Data, tag="bid"):
+    """A site's call to make a mirror the origin. Each site that has this record has voted for it."""
+
+    name: str
+    """Later bids sort after earlier ones."""
+    mirror: Mirror
+    """With the epoch that it would begin."""
+    seat: str
+    generation: int
+    """Of the bidding site, and of its catalog, in which alone the bid is won or withdrawn."""
+
+
+def latest_promotion(mirrors: Iterable[Mirror]) -> Mirror | None:
+    """Only release 0.9.0, or a catalog that has lost its records, can have given two the same epoch."""
+    promoted = (each for each in mirrors if each.epoch)
+    return max(promoted, key=lambda each: (each.epoch, each.vote, each.id), default=None)
 
 
 def in_use(mirrors: Iterable[Mirror]) -> list[Mirror]:

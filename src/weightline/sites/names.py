@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from weightline.catalog.archive import with_files
 from weightline.common.waiting import within
 from weightline.origin.layout import Claim
+from weightline.origin.store import Origin
 from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.policy.needs import in_use
@@ -339,33 +340,33 @@ class SharedNames:
             raise
         return found if taken.get(name) == before else await self._find(name)
 
-    async def _is_saved(self, claim: Claim) -> bool:
+    async def _is_saved(self, claim: Claim, origin: Origin) -> bool:
         """A claim counts once a majority has voted for it, which the register shows even in a cut."""
         name, taken = claim.manifest.version, self._catalog.state.taken
         if name not in taken or taken[name].tentative:
             await self.consult_register(name)
         if name not in taken or taken[name].tentative:
-            if not await self.quorum.agree_on(claim.taken):
+            if not await self.quorum.agree_on(claim.taken, origin):
                 return False
             await self.registrar.enter(claim.taken)
         return not self.is_taken_by_another(claim)
 
     async def _ask_origin(self, name: str) -> Finding:
         try:
-            known = self._catalog.state.taken.get(name)
+            known, origin = self._catalog.state.taken.get(name), self._stores.origin
             (claim, was_claimed), purged, was_shown_free = await asyncio.gather(
-                self._stores.origin.sure_claim_of(name),
-                self._stores.origin.is_purged(name),
+                origin.sure_claim_of(name),
+                origin.is_purged(name),
                 asyncio.sleep(0, False) if known else self.consult_register(name),
             )
-            if claim is None or not await self._is_saved(claim):
+            if claim is None or not await self._is_saved(claim, origin):
                 is_shown_free = (was_shown_free and not claim) or await self.consult_register(name)
                 return Finding(is_free=True, was_claimed=was_claimed or not is_shown_free)
             # A cluster outside the fleet purges without asking, so it must be able to see this one first.
             # It may have a member's name, but it has told the fleet of no save.
             is_the_fleets = known and not known.tentative and claim.site in self._sites.others()
             if not (purged or is_the_fleets):
-                purged = not await self._stores.origin.note_saved(name, self._catalog.cluster)
+                purged = not await origin.note_saved(name, self._catalog.cluster)
         except WeightlineError:
             return Finding()
         return Finding(claim, purged, purged)

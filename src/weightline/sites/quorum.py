@@ -6,7 +6,9 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from weightline.common.waiting import within
-from weightline.origin.stores import Stores
+from weightline.origin.store import Origin
+from weightline.origin.stores import Stores, refuse_after_promotion
+from weightline.policy.scheduler.promotions import refuse_save_in
 from weightline.policy.sites.quorum import (
     bench_of,
     benches_in,
@@ -69,9 +71,14 @@ class Quorum:
         sites.serve(POLL, lambda _, poll: self._ballot(poll))
         sites.serve(NOTE_BENCH, lambda _, bench: self._note(bench))
 
-    async def agree_on(self, taken: Taken) -> bool:
-        """Whether a majority has recorded these contents and no others. Raises if too few sites answer."""
+    async def agree_on(self, taken: Taken, origin: Origin) -> bool:
+        """Whether a majority has recorded these contents and no others. Raises if too few sites answer.
+
+        `origin` has the claim, which counts for nothing if the ballots show that it has been replaced.
+        """
         await self.poll(taken.name, replace(taken, tentative=True))
+        if origin is not self._stores.origin:
+            refuse_after_promotion()
         known = self._catalog.state.taken.get(taken.name)
         return known is not None and known.contents == taken.contents
 
@@ -130,6 +137,8 @@ class Quorum:
             await self._hearsay.record(Taken.by(saved))
         elif poll.vote:
             await self._hearsay.record(poll.vote)
+            # Afterwards, so that a promotion's vote either shows this one or bars it.
+            refuse_save_in(state, self._stores.epoch)
         tags = filter(None, map(state.taken.get, state.tags.get(poll.name.rpartition(":")[0], ())))
         facts: list[Fact | None] = [
             state.taken.get(poll.name),

@@ -59,6 +59,7 @@ class WithMirror(SharedNames):
             core.audit.run,
             core.origin_probe.run,
             core.promotion.run,
+            core.election.run,
         ):
             controller.process.spawn(work()).add_done_callback(asyncio.Task.result)
 
@@ -86,6 +87,17 @@ class WithMirror(SharedNames):
     async def _add_mirror(self, site: SimulatedSite) -> None:
         body = MirrorBody(URL, {"checks_itself": "false"}, region=REGION)
         await site.insist(lambda core: calls.add_mirror(site.api_of(core), "mirror", body, None))
+
+    async def add_store(self, site: SimulatedSite, name: str) -> MemoryStore:
+        """As a further mirror."""
+        store = self.by_url[url := f"s3://{name}"] = MemoryStore(lambda *_: None)
+        body = MirrorBody(url, {"checks_itself": "false"})
+        await site.insist(lambda core: calls.add_mirror(site.api_of(core), name, body, None))
+        return store
+
+    def origin_of(self, site: SimulatedSite) -> MemoryStore:
+        """As one of its controllers would tell a publisher."""
+        return self.by_url[self.rng.choice(site.controllers).core.origin.bucket.access.url]
 
     async def _disturb_mirror(self) -> None:
         await asyncio.sleep(self.rng.uniform(0, ROUND_S))

@@ -42,14 +42,14 @@ def story(told: Story) -> Story:
     return told
 
 
-def tell(name: str) -> None:
+def tell(name: str, stories: dict[str, Story] = STORIES) -> None:
     class World(WithMirror):
         async def run(self) -> None:
             simulate_surroundings(self.rng)
             self.now = asyncio.get_running_loop().time
             site = await self.fleet.add("a", REGION, machines=0)
             await asyncio.sleep(5)
-            await STORIES[name](self, site)
+            await stories[name](self, site)
 
     with tempfile.TemporaryDirectory(prefix="weightline-story-") as folder:
         play(World(0, Path(folder)), name)
@@ -166,8 +166,8 @@ async def a_purge_spares_in_the_mirror_what_another_sites_unmirrored_version_sha
     assert not _copies(world.mirror)
 
 
-async def _promote(site: SimulatedSite, force: bool = False) -> None:
-    await site.call(lambda api: mirrors.promote_mirror(api, "mirror", versions.ForceQuery(force)))
+async def _promote(site: SimulatedSite, force: bool = False, name: str = "mirror") -> None:
+    await site.call(lambda api: mirrors.promote_mirror(api, name, versions.ForceQuery(force)))
 
 
 @story
@@ -247,7 +247,7 @@ async def a_version_that_only_another_site_may_hold_counts(world: WithMirror, a:
 async def a_save_just_after_a_promotion_is_told_to_wait(world: WithMirror, a: SimulatedSite) -> None:
     await _save_in_both(world, a)
     world.store.is_away, promotion = True, a.leader.core.promotion
-    promotion._take_seats = lambda: asyncio.sleep(0)
+    promotion._complete = lambda _: asyncio.Future()
     await _promote(a)
     with pytest.raises(WeightlineError, match="nothing can be saved until it has"), promotion.one_origin():
         pass

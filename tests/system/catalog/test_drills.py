@@ -51,9 +51,9 @@ UNTOUCHED = ["m0"], {"m:1": False, "later:1": False}
 
 
 def lists_that_name_the_mirror(real: RealCluster) -> list[bool]:
-    """A new cluster rewrites its list as it records the default mirror, and then its own seat there."""
+    """A new cluster rewrites its list as it records the default mirror."""
     with suppress(FileNotFoundError):
-        return [b'"seats"' in path.read_bytes() for path in (real.root / "origin/data").rglob("*catalogs*")]
+        return [b'"mirrors"' in path.read_bytes() for path in (real.root / "origin/data").rglob("*catalogs*")]
     return []
 
 

@@ -54,6 +54,24 @@ def test_the_second_folder_is_the_default_and_a_further_origin_can_take_over(rea
     )
 
 
+def test_a_sole_controller_that_has_not_heard_of_a_promotion_finds_it(real: RealCluster, tmp_path):
+    client, home, old = real.client(), real.root / "c0", tmp_path / "old"
+    real.command("mirror", "prepare", real.host("spare"), "--dir", real.setup)
+    spare = (real.setup / "mirror2").rename(real.root / "spare")
+    for name in ("tokens.toml", "origin-read.token"):
+        shutil.copy(real.root / "origin" / name, spare)
+    real.start("origin", "spare")
+    eventually(lambda: "serving" in real.log("spare") and client.mirrors())
+    client.add_mirror(f"https://{real.host('spare')}:7400", name="spare")
+    restart_controllers(real, lambda _: shutil.copytree(home, old))
+    real.stop("origin")
+    real.run("mirror", "promote", "spare")
+
+    restart_controllers(real, lambda _: (shutil.rmtree(home), shutil.copytree(old, home)))
+    eventually(lambda: [each.name for each in client.mirrors() if each.state == "origin"] == ["spare"])
+    client.publish("m:1", write_model(tmp_path / "1", FILES), warm=0)
+
+
 def test_a_cluster_that_loses_its_bucket_and_its_catalog_goes_on_from_its_own_mirror(tmp_path, monkeypatch):
     host = f"127.{random.randint(2, 254)}.{random.randint(0, 255)}.250"
     with ExitStack() as bucket:

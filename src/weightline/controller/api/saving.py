@@ -56,6 +56,7 @@ def check_stated_terms(api: Api, stated: str) -> None:
     except DecodeError as error:
         raise WeightlineError(Code.BAD_REQUEST, f"the terms cannot be read: {error}") from None
     check_places(terms, api.state.sites)
+    api.core.stores.require_place_for(terms.only_in)
 
 
 async def save_new(
@@ -67,9 +68,10 @@ async def save_new(
     key: str | None,
 ) -> None:
     origin, hold, site = api.core.origin, new_id(), own_site(api.state.sites)
-    names = api.core.names
+    names, epoch = api.core.names, api.core.stores.epoch
     check_repeats(len(files), terms.parts)
     check_places(terms, api.state.sites)
+    api.core.stores.require_place_for(terms.only_in)
     if version in api.core.recovery.facts.retired and version not in api.state.versions:
         message = f"{version} was retired before the catalog and the origin lost it; publish under a new tag"
         raise WeightlineError(Code.VERSION_RETIRED, message)
@@ -116,13 +118,13 @@ async def save_new(
     if member and not await names.consult_register(version) and names.is_taken_by_another(claim):
         await origin.bucket.delete(version_key(version))
         await _give_way(api, version, hold)
-    if names.are_shared and not await names.quorum.agree_on(claim.taken):
+    if names.are_shared and not await names.quorum.agree_on(claim.taken, origin):
         await _give_way(api, version, hold)
     announcing = asyncio.create_task(names.announce(claim.taken))
     try:
         records = [origin.leave_note(version, cluster), names.registrar.enter(claim.taken)] if member else []
         await together(origin.confirm_hold(version, hold), origin.keep_spare(claim), *records)
-        save = claim.to_save(body.warm)
+        save = replace(claim.to_save(body.warm), epoch=epoch)
         save = replace(save, is_new=True) if claim is own else replace(save, republished_at=now)
         await api.core.submit(save, key)
     except WeightlineError as error:
@@ -189,12 +191,12 @@ async def finish_save(api: Api, version: str) -> bool:
     catalog = api.core.catalog
     await api.core.names.make_known([version])
     if not (api.core.names.are_shared or version in api.state.versions or catalog.recovering):
-        claim = None
+        claim, epoch = None, api.core.stores.epoch
         with suppress(TimeoutError, WeightlineError):
             async with asyncio.timeout(LOOK_S):
                 claim = await api.core.origin.claim_of(version)
         if claim and claim.cluster and claim.cluster == catalog.cluster:
-            await api.core.submit(claim.to_save(claim.warm))
+            await api.core.submit(replace(claim.to_save(claim.warm), epoch=epoch))
     return version in api.state.versions
 
 

@@ -315,6 +315,8 @@ class Upkeep:
             claim.manifest.version,
             [each for each in self._stores.every if not self.is_away(each)],
         )
+        if store.id == ORIGIN:
+            self._stores.require_place_for(claim.terms.only_in)
         # An origin that was emptied or set back has lost its own marks.
         for other in (each for each in present if each is not store):
             with suppress(WeightlineError):
@@ -426,6 +428,8 @@ class Upkeep:
         needed = {file.sha256 for version, file in uses if version != manifest.version}
         if self._core.names.are_shared and store.id != ORIGIN:
             needed |= await self._stores.origin.needed_among(hashes - needed)
+        if isinstance(store, MirrorStore):
+            await self._stores.require_mere_mirror(store)
         with self._deleting():
             await store.clear(manifest, needed)
 

@@ -16,6 +16,7 @@ from weightline.policy.scheduler import (
     imports,
     machines,
     membership,
+    promotions,
     retention,
     roles,
     teams,
@@ -335,6 +336,8 @@ class Scheduler:
                 versions.retire(cache, command)
             case commands.RecordDamage():
                 versions.record_damage(cache, command)
+            case commands.Vote():
+                promotions.vote(cache, command)
             case commands.RecordStores():
                 versions.record_stores(cache, command)
             case commands.PurgeVersion():

@@ -6,6 +6,7 @@ from weightline.policy.imports import is_unmarked, round_of
 from weightline.policy.needs import BARS_PURGING, BARS_RETIRING, Use, needs_for, unheard_machine
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
+from weightline.policy.scheduler.promotions import refuse_save_in
 from weightline.policy.scheduler.retention import refuse_if_spared
 from weightline.policy.sites.places import may_hold, not_allowed, unknown_version
 from weightline.records.catalog import AWAITING_FACTS
@@ -34,6 +35,8 @@ def save(cache: SchedulerCache, command: SaveVersion) -> None:
     manifest = command.manifest
     saved = cache.state.versions.get(manifest.version)
     if saved is None:
+        if command.epoch is not None:
+            refuse_save_in(cache.state, command.epoch)
         if (team := command.claimant.team) and team not in cache.state.teams and not cache.is_guest:
             cache.write(Team(team))
         at = command.claimant.at if command.claimant.site and not command.republished_at else cache.now
