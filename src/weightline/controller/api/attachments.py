@@ -76,7 +76,13 @@ async def _write(api: Api, command: Attach | Detach, key: str | None) -> Attachm
     if command.target.is_start and command.target.name not in api.state.starts:
         await known_starts(api, [command.target.name])
     await api.core.submit(command, key)
-    return summary(api.state, command.target, command.alias)
+    view = summary(api.state, command.target, command.alias)
+    asked = (command.version, command.replicas) if isinstance(command, Attach) else (None, None)
+    if (view.version, view.replicas) == asked:
+        return view
+    # Something has come since, of which a wait learns with its next read.
+    state = AttachmentState.ATTACHING if isinstance(command, Attach) else AttachmentState.DETACHING
+    return AttachmentView(command.alias, *asked, state, 0, int(isinstance(command, Attach)), None)
 
 
 async def _read(api: Api, target: Target, alias: str) -> AttachmentView:
