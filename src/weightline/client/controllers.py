@@ -283,6 +283,8 @@ class _Race:
         if error.reason.code is Code.INTERNAL and self._hedge_s >= self._call.timeout_s:
             # The caller allows no second copy, and this one may have done part of its work.
             return True
+        if error.reason.code is Code.NOT_FOUND and error.reason.cause not in (None, "unknown_site"):
+            return True  # It is the catalog that lacks something.
         # With these causes, another controller would say the same.
         return error.reason.code not in PASSING + _LOCAL or error.reason.cause in (
             OUT_OF_TIME,

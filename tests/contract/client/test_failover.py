@@ -283,3 +283,11 @@ def test_calls_whose_limit_is_shorter_than_a_hedge_do_not_stay_with_a_silent_con
             with pytest.raises(WeightlineError):
                 client.start("m:1")
     assert {port for port, _, _ in controllers.requests} == {*controllers.ports}
+
+
+def test_what_the_catalog_lacks_needs_no_second_controller(controllers, first_controller_first):
+    lack = 404, {"reason": {"code": Code.NOT_FOUND, "message": "it has gone", "cause": "unknown_attachment"}}
+    controllers.replies, controllers.own = [lack], dict.fromkeys(controllers.ports[1:], "drop")
+    with pytest.raises(WeightlineError) as raised:
+        Client(controllers.urls, "token", timeout_s=20).start("m:1")
+    assert raised.value.reason.cause == "unknown_attachment" and "unknown" not in str(raised.value)
