@@ -245,7 +245,7 @@ def _introduce(
     print(f"Move {home} to {endpoint.host}, and copy {FILES_TO_COPY} into it from a running controller.")
     print("Run there: weightline controller --dir FOLDER")
     if old:
-        print(f"Shut down {old} once `weightline catalog status` no longer lists it.")
+        print(f"Shut down {old} once `weightline status` no longer lists it.")
     print(f"Give clients the updated {dir / 'cluster.json'}.")
     return None
 
@@ -262,7 +262,7 @@ def _expect(
     from msgspec.structs import asdict
 
     from weightline.install.initialise import member_at
-    from weightline.install.replacement import add_replacement, members_of, note_purpose
+    from weightline.install.replacement import add_replacement, await_predecessors, members_of, note_purpose
     from weightline.records.names import check_name
     from weightline.records.replicas import ReplacementBody
 
@@ -280,6 +280,8 @@ def _expect(
 
     home = add_replacement(dir, members, new.name, endpoint, client.shared_settings())
     note_purpose(home, old)
+    if len(members) == 1:
+        await_predecessors(home, members_of(replicas))
     try:
         body = ReplacementBody(**asdict(new))
         if old:

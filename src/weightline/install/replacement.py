@@ -11,6 +11,7 @@ import msgspec
 from weightline.common import config
 from weightline.common.config import CONFIG_NAME, ControllerConfig, MemberConfig
 from weightline.common.files import write_secret
+from weightline.etcd.supervisor.remembered import remember_predecessors
 from weightline.install.addresses import Endpoint
 from weightline.install.cluster import ORIGIN_AUTHORITY, certify_controller
 from weightline.install.initialise import CONTROLLER_TEMPLATE, listeners_at
@@ -93,6 +94,13 @@ def _check_apart_from_origin(controller: ControllerConfig) -> None:
         raise WeightlineError(Code.CONFLICT, "the name origin is in use; choose another --name")
     if url.netloc in (urlsplit(member.api).netloc, member.address, member.etcd_client, member.etcd_peer):
         raise WeightlineError(Code.CONFLICT, f"the origin already uses {url.netloc}")
+
+
+def await_predecessors(home: Path, present: Iterable[MemberConfig]) -> None:
+    """A sole controller's successor would otherwise take its empty disk for the loss of the catalog."""
+    controller = config.load(home / CONFIG_NAME, ControllerConfig)
+    leaving = tuple(each for each in present if each.etcd_peer != controller.member.etcd_peer)
+    remember_predecessors(controller, leaving)
 
 
 def note_purpose(home: Path, old: str | None) -> None:

@@ -11,6 +11,7 @@ from tests.support.clusters.handshakes import HOSTS, handshake
 from tests.support.clusters.local import eventually, write_model
 from tests.support.clusters.real import real_cluster
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
+from weightline.client.catalog import CatalogClient
 from weightline.common import config
 from weightline.install.addresses import Endpoint
 from weightline.install.initialise import initialise, member_at
@@ -105,3 +106,19 @@ def test_the_place_of_the_next_join_token_is_hidden_from_servers(tmp_path: Path)
     agent = config.convert(table, config.AgentConfig, tmp_path)
     builder = LaunchSpecBuilder(agent, tmp_path / "store", tmp_path / "config.toml")
     assert str(tmp_path / "join.token") in builder._own
+
+
+def test_a_successor_that_has_not_reached_a_sole_controller_waits_for_it():
+    with real_cluster(controllers=1) as real:
+        real.run("catalog", "replace", "c0", real.host("c1"), "--dir", real.setup)
+        real.stop("c0")
+        home = (real.setup / "c1").rename(real.root / "c1")
+        for secret in [*(real.root / "c0").glob("*.token"), real.root / "c0/tokens.toml"]:
+            shutil.copy(secret, home)
+        real.controllers = ["c1"]
+        real.start("controller", "c1")
+        with CatalogClient.from_file(real.setup / "cluster.json") as client:
+            view = eventually(lambda: (seen := client.catalog()).notices and seen)
+            assert ([each.name for each in view.replicas], view.waiting_for) == (["c1", "c0"], ("c0",))
+            real.start("controller", "c0")
+            eventually(lambda: (seen := client.catalog()).open and len(seen.replicas) == 1)

@@ -5,7 +5,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from weightline.common import checked_json
-from weightline.common.config import ControllerConfig
+from weightline.common.config import ControllerConfig, MemberConfig
 from weightline.common.files import write_secret
 from weightline.etcd.gossip import Membership
 
@@ -32,6 +32,12 @@ def remember(config: ControllerConfig, membership: Membership) -> Future[None]:
     If a crash loses the write, the next start learns the list again and repeats it.
     """
     return _writer.submit(_write, config, membership)
+
+
+def remember_predecessors(config: ControllerConfig, leaving: tuple[MemberConfig, ...]) -> None:
+    """For a new controller, which must wait for those that it replaces even before one has reached it."""
+    successors = {each.name: config.name for each in leaving}
+    _write(config, Membership(0, config.members, leaving, successors=successors))
 
 
 def _write(config: ControllerConfig, membership: Membership) -> None:
