@@ -77,12 +77,12 @@ async def _write(api: Api, command: Attach | Detach, key: str | None) -> Attachm
         await known_starts(api, [command.target.name])
     await api.core.submit(command, key)
     view = summary(api.state, command.target, command.alias)
-    asked = (command.version, command.replicas) if isinstance(command, Attach) else (None, None)
-    if (view.version, view.replicas) == asked:
+    version, replicas = (command.version, command.replicas) if isinstance(command, Attach) else (None, None)
+    if (view.version, view.replicas) == (version, replicas):
         return view
     # Something has come since, of which a wait learns with its next read.
-    state = AttachmentState.ATTACHING if isinstance(command, Attach) else AttachmentState.DETACHING
-    return AttachmentView(command.alias, *asked, state, 0, int(isinstance(command, Attach)), None)
+    state = AttachmentState.ATTACHING if version else AttachmentState.DETACHING
+    return AttachmentView(command.alias, version, replicas, state, 0, int(bool(version)), None)
 
 
 async def _read(api: Api, target: Target, alias: str) -> AttachmentView:
