@@ -60,7 +60,11 @@ def llama_program() -> Path:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--etcd", metavar="RELEASE", help="fail unless the tests get this release")
+    parser.add_argument(
+        "--etcd",
+        metavar="RELEASE",
+        help="fail unless the tests get this release, or a later one of its series",
+    )
     pinned = parser.parse_args().etcd
     disable_progress_bars()
     downloads = {
@@ -88,9 +92,10 @@ def main() -> None:
         if error := download.exception():
             print(f"cannot install {name}, so its tests will try again: {error}", file=sys.stderr)
     etcd = find_etcd(None)
-    release = ".".join(map(str, etcd_version(etcd)))
-    if pinned and release != pinned:
-        sys.exit(f"{etcd} is etcd {release}, not {pinned}. See docs/internals/testing.md.")
+    found = etcd_version(etcd)
+    release, least = ".".join(map(str, found)), tuple(map(int, pinned.split("."))) if pinned else found
+    if found < least or found[:2] != least[:2]:
+        sys.exit(f"{etcd} is etcd {release}, and not {pinned} or a later one of that series.")
     print(f"The tests use etcd {release}.")
 
 
