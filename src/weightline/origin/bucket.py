@@ -284,14 +284,18 @@ class Bucket:
     async def sizes(self, folder: str) -> dict[str, int]:
         return {meta["path"]: meta["size"] async for page in self.pages(folder) for meta in page}
 
-    async def put(self, key: str, data: Buffer) -> None:
-        async def put() -> None:
-            await (await self._open_to_write()).put_async(key, data, use_multipart=False)
+    async def put(self, key: str, data: Buffer) -> str | None:
+        """Returns the object's ETag."""
 
-        await self._call(put, uploading=True)
+        async def put() -> str | None:
+            return (await (await self._open_to_write()).put_async(key, data, use_multipart=False))["e_tag"]
 
-    async def put_parts(self, key: str, parts: AsyncIterator[Buffer], part_bytes: int, width: int) -> None:
-        """Leaves no parts behind if `parts` raises or the caller is cancelled."""
+        return await self._call(put, uploading=True)
+
+    async def put_parts(
+        self, key: str, parts: AsyncIterator[Buffer], part_bytes: int, width: int
+    ) -> str | None:
+        """Returns the object's ETag. Leaves no parts behind if `parts` raises or the caller is cancelled."""
         cancelled, sent_bytes, is_all_sent = False, 0, False
 
         async def until_cancelled() -> AsyncIterator[Buffer]:
@@ -314,7 +318,7 @@ class Bucket:
                 )
             )
             try:
-                await asyncio.shield(upload)
+                return (await asyncio.shield(upload))["e_tag"]
             except asyncio.CancelledError:
                 # obstore aborts an upload whose input fails, but not one that is merely dropped.
                 cancelled = True
@@ -322,23 +326,24 @@ class Bucket:
                     await within(upload, _NODE_SILENCE_S)
                 raise
             except Exception as error:
-                if not (is_all_sent and await self._was_joined(key, sent_bytes, error)):
+                if not (is_all_sent and (joined := await self._joined(key, sent_bytes, error))):
                     raise
+                return joined["e_tag"]
 
-    async def _was_joined(self, key: str, size: int, error: Exception) -> bool:
+    async def _joined(self, key: str, size: int, error: Exception) -> "ObjectMeta | None":
         """A store may be silent for minutes while it joins the parts, and refuses to do it a second time."""
         if is_of_a_part(error):
-            return False
+            return None
         join_s = 10 * _CLIENT_SILENCE_S + size / _SLOWEST_JOIN_BYTES_PER_S
         give_up_at = time.monotonic() + (join_s if timed_out(error) else 0.0)
         with suppress(WeightlineError):
             while True:
                 with suppress(Gone):
-                    return (await self.head(key))["size"] == size
+                    return meta if (meta := await self.head(key))["size"] == size else None
                 if time.monotonic() > give_up_at:
                     break
                 await asyncio.sleep(_CLIENT_SILENCE_S / 10)
-        return False
+        return None
 
     async def create(self, key: str, data: Buffer) -> bool:
         """False if the key is taken."""

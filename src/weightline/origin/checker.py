@@ -19,6 +19,7 @@ from weightline.common.chunks import hash_chunks
 from weightline.origin.bad_spots import DISK_ERRORS, BadSpots
 from weightline.origin.checks import FILES_A_LOOK, Hashed, Seen
 from weightline.origin.disk import ObjectFiles, etag_of
+from weightline.origin.etags import is_as_recorded
 from weightline.origin.http_server import Refusal
 from weightline.origin.layout import FILES, Kind, Record, StoredCopy, copies_in, data_key
 from weightline.origin.vetting import MAX_RECORD_BYTES
@@ -91,13 +92,16 @@ class Checker:
     def _etag_if_intact(self, copy: StoredCopy, recorded: os.stat_result) -> str | None:
         key = copy.key if copy.kind is Kind.INLINE else data_key(copy.id)
         file, data = self._disk.open(key)
-        is_rewritten = int(data.st_mtime) > int(recorded.st_mtime)
-        if data.st_size != copy.bytes or is_rewritten or self._bad_spots.is_unreadable(key, file.fileno()):
+        if data.st_size != copy.bytes or self._bad_spots.is_unreadable(key, file.fileno()):
             return None
         content = _from_disk(self._disk.path(copy.key), 0, min(recorded.st_size, MAX_RECORD_BYTES))
         if copy.kind is Kind.INLINE:
             return etag_of(data) if hash_chunks(content, copy.chunk_bytes).hex() == copy.hash else None
-        return etag_of(data) if Record.read(copy.digest, bytes(content)) else None
+        record, is_newer = (
+            Record.read(copy.digest, bytes(content)),
+            int(data.st_mtime) > int(recorded.st_mtime),
+        )
+        return etag_of(data) if record and is_as_recorded(copy, record, etag_of(data), is_newer) else None
 
     def hash(self, call: str, may_read: Callable[[str], bool]) -> Hashed:
         if not (asked := _HASH.fullmatch(call)):

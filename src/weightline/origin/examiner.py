@@ -17,6 +17,7 @@ from weightline.common.chunks import HASH_BYTES, Buffer, hash_chunks
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.checks import Ask, Checks, Haste
 from weightline.origin.copies import Copies, Place
+from weightline.origin.etags import is_as_recorded, missing_mark
 from weightline.origin.glance import still_there
 from weightline.origin.layout import Kind, Record, StoredCopy, new_id
 from weightline.origin.read_window import ReadWindow
@@ -35,6 +36,10 @@ _RANGE_S = 120.0
 
 Proved = set[tuple[object, int]]
 """The ranges of a file that were read right: the object as it was then, and the offset."""
+
+
+_Stamp = tuple[str | None, datetime | None]
+"""An object's ETag and date, as far as they are known."""
 
 
 class _How(NamedTuple):
@@ -195,16 +200,18 @@ class Examiner:
             reads_right = partial(self._reads_right, copy, place, proved, how.ask)
             read &= not (how.closely and place.bucket.checks_itself)
             if copy.key in how.intact and not is_suspect:
-                return copy.kind is Kind.INLINE or not read or await reads_right(how.intact[copy.key])
+                return copy.kind is Kind.INLINE or not read or await reads_right((how.intact[copy.key], None))
             if copy.kind is Kind.INLINE and (read or how.closely) and not is_suspect:
                 return await self._reads_right(copy, place, set(), how.ask)
             served = asyncio.ensure_future(self._check_served(copy, place))
-            is_dated = how.closely and copy.kind is Kind.STORED and not read
-            recorded_at = asyncio.ensure_future(self._recorded_at(copy)) if is_dated else None
-            await together(*filter(None, (served, recorded_at)))
-            stamp = served.result()
-            # An upload writes each once. Only a small file's bytes may land later, which costs one read.
-            if not (is_suspect or (recorded_at and stamp[1] > recorded_at.result())):
+            is_compared = how.closely and copy.kind is Kind.STORED and not read
+            recorded = asyncio.ensure_future(self._dated_record(copy)) if is_compared else None
+            await together(*filter(None, (served, recorded)))
+            etag, written_at = stamp = served.result()
+            if recorded:
+                record, recorded_at = recorded.result()
+                is_suspect |= not is_as_recorded(copy, record, etag, written_at > recorded_at)
+            if not is_suspect:
                 return not read or await reads_right(stamp)
             read_as, was_right = self._verdicts.get(copy.id, (None, False))
             if read or read_as != stamp or (doubted and was_right):
@@ -213,21 +220,21 @@ class Examiner:
         except Gone:
             return False
 
-    async def _check_served(self, copy: StoredCopy, place: Place) -> tuple[object, datetime]:
+    async def _check_served(self, copy: StoredCopy, place: Place) -> tuple[str | None, datetime]:
         """Returns its ETag and date."""
         meta = await self._copies.check_served(place, copy.bytes)
         await self.on_read(1)
         return meta["e_tag"], meta["last_modified"]
 
-    async def _recorded_at(self, copy: StoredCopy) -> datetime:
+    async def _dated_record(self, copy: StoredCopy) -> tuple[Record, datetime]:
         """Raises Gone unless the copy's chunk list is intact."""
         content, written_at = await self._bucket.get_dated(copy.key)
-        if Record.read(copy.digest, content) is None:
+        if (record := Record.read(copy.digest, content)) is None:
             raise Gone("has a damaged chunk list")
-        return written_at
+        return record, written_at
 
     async def _reads_right(
-        self, copy: StoredCopy, place: Place, done: Proved, ask: Ask, stamp: object = None
+        self, copy: StoredCopy, place: Place, done: Proved, ask: Ask, stamp: _Stamp = (None, None)
     ) -> bool:
         """Raises Gone for what is missing, which unlike wrong bytes may be back at the next look."""
         state = copy.id, stamp
@@ -262,7 +269,7 @@ class Examiner:
 
         try:
             async with asyncio.timeout(_RANGE_S):
-                chunk_list = (await self._copies.record(copy)).chunk_list
+                chunk_list = (record := await self._copies.record(copy)).chunk_list
             if place.bucket is self._bucket:
                 await have_hashed(next(unread(), copy.bytes))
             await in_parallel(check, unread(), self._ranges_at_once)
@@ -277,6 +284,9 @@ class Examiner:
             await self._check_served(copy, place)
             raise
         self._read_wrong.discard(copy.id)
+        if self._may_mark and copy.kind is Kind.STORED and (mark := missing_mark(copy, record, stamp[0])):
+            with suppress(Gone, WeightlineError):  # That costs only another read.
+                await self._bucket.put(mark, b"")
         return True
 
     async def _read_range(self, place: Place, start: int, length: int, size: int) -> Buffer:

@@ -106,6 +106,8 @@ class Record(Data):
     chunk_list: bytes
     link: ObjectLink | None = None
     hints: tuple[str, ...] = ()
+    etags: tuple[str, ...] = ()
+    """Those of the bytes in each store that they were uploaded to."""
 
     @classmethod
     def read(cls, digest: str, content: bytes) -> "Record | None":
@@ -192,7 +194,10 @@ class StoredCopy(Data):
     """It is damaged, or a purge may delete it at any time, so no new version may count on it."""
     marked: bool = False
     hashed_in: tuple[str, ...] = ()
-    """The ids of the stores in which it has been read back. A provider may replicate another store's mark."""
+    """The ids of the stores in which it has been read back. A provider may replicate another store's mark.
+
+    The marks of origin/etags.py are among them.
+    """
 
     @property
     def key(self) -> str:

@@ -172,8 +172,8 @@ class Storing:
             return copy
         copy_id = layout.new_id()
         # In this order, since an examination takes a record with no data for a lost copy.
-        await self._uploads.put(layout.data_key(copy_id), data)
-        return await self._put_record(copy_id, size, hashes)
+        etags = await self._uploads.put(layout.data_key(copy_id), data)
+        return await self._put_record(copy_id, size, hashes, etags=etags)
 
     async def _store_large(self, file: SourceFile) -> None:
         fingerprint = await self._source.fingerprint(file)
@@ -208,9 +208,9 @@ class Storing:
         hasher = Hasher(file.bytes, lambda done: self._on_bytes(file.path, done))
         async with aclosing(hasher.tap(self._read(file, part_bytes, self._companion))) as parts:
             if file.bytes <= part_bytes:
-                await self._uploads.put(key, await anext(parts))
+                etags = await self._uploads.put(key, await anext(parts))
             else:
-                await self._uploads.put_parts(key, parts, part_bytes, self._width)
+                etags = await self._uploads.put_parts(key, parts, part_bytes, self._width)
         try:
             hashes = _as_stated(file, await hasher.result())
             twin = await self._look_up(hashes.sha256)
@@ -220,7 +220,7 @@ class Storing:
                 await within(self._uploads.delete(key), _CLEAN_UP_S)
             raise
         if twin is None:
-            return await self._put_record(copy_id, file.bytes, hashes, hint), hashes
+            return await self._put_record(copy_id, file.bytes, hashes, hint, etags=etags), hashes
         await together(self._drop_duplicate(key), self._leave_hint(hint, hashes))
         return twin, hashes
 
@@ -230,13 +230,19 @@ class Storing:
             await self._uploads.delete(key)
 
     async def _put_record(
-        self, copy_id: str, size: int, hashes: Hashes, hint: str | None = None, link: ObjectLink | None = None
+        self,
+        copy_id: str,
+        size: int,
+        hashes: Hashes,
+        hint: str | None = None,
+        link: ObjectLink | None = None,
+        etags: tuple[str, ...] = (),
     ) -> StoredCopy:
         kind = Kind.LINKED if link else Kind.STORED
         copy = StoredCopy(
             hashes.sha256, kind, copy_id, size, chunk_bytes_for(size), digest_of(hashes.chunk_list)
         )
-        record = msgspec.msgpack.encode(Record(hashes.chunk_list, link, (hint,) if hint else ()))
+        record = msgspec.msgpack.encode(Record(hashes.chunk_list, link, (hint,) if hint else (), etags))
         await together(self._put_patiently(copy, record), self._leave_hint(hint, hashes))
         return copy
 
@@ -244,9 +250,8 @@ class Storing:
         give_up_at = time.monotonic() + copy.bytes / _SLOWEST_CHECK_BYTES_PER_S
         while True:
             try:
-                return await (self._bucket if copy.kind is Kind.LINKED else self._uploads).put(
-                    copy.key, record
-                )
+                await (self._bucket if copy.kind is Kind.LINKED else self._uploads).put(copy.key, record)
+                return
             except TooSlow:
                 if time.monotonic() > give_up_at:
                     raise

@@ -27,13 +27,16 @@ class Tee:
     def __init__(self, stores: Stores) -> None:
         self._bucket, self._mirrors = stores.origin.bucket, stores.mirrors
 
-    async def put(self, key: str, data: Buffer) -> None:
-        await self._at_each(lambda bucket: bucket.put(key, data))
+    async def put(self, key: str, data: Buffer) -> tuple[str, ...]:
+        """Returns the object's ETags in the stores, as `put_parts` does."""
+        return await self._at_each(lambda bucket: bucket.put(key, data))
 
     async def delete(self, key: str) -> None:
         await self._at_each(lambda bucket: bucket.delete(key))
 
-    async def put_parts(self, key: str, parts: AsyncIterator[Buffer], part_bytes: int, width: int) -> None:
+    async def put_parts(
+        self, key: str, parts: AsyncIterator[Buffer], part_bytes: int, width: int
+    ) -> tuple[str, ...]:
         queues = {each: asyncio.Queue[Buffer | None](1) for each in self._present}
         asked_at, has_ended = time.monotonic(), False
 
@@ -57,10 +60,10 @@ class Tee:
                     yield part
             raise InterruptedError  # Only an upload whose input fails takes its parts away again.
 
-        async def write(bucket: Bucket) -> None:
+        async def write(bucket: Bucket) -> str | None:
             nonlocal has_ended
             try:
-                await bucket.put_parts(key, uploads[bucket], part_bytes, width)
+                return await bucket.put_parts(key, uploads[bucket], part_bytes, width)
             except BaseException:
                 has_ended |= bucket is self._bucket
                 raise
@@ -68,24 +71,27 @@ class Tee:
         uploads = {each.bucket: queued(each) for each in queues} | {
             self._bucket: tapped() if queues else parts
         }
-        await self._at_each(write)
+        return await self._at_each(write)
 
     @property
     def _present(self) -> list[MirrorStore]:
         return [each for each in self._mirrors if not (each.is_away or each.record.replicated)]
 
-    async def _at_each(self, write: Callable[[Bucket], Awaitable[None]]) -> None:
+    async def _at_each(self, write: Callable[[Bucket], Awaitable[str | None]]) -> tuple[str, ...]:
+        etags: set[str | None] = set()
+
         async def write_to(mirror: MirrorStore) -> None:
             try:
-                await write(mirror.bucket)
+                etags.add(await write(mirror.bucket))
             except (Gone, WeightlineError) as error:
                 self._leave_out(mirror, "it answers 404" if isinstance(error, Gone) else str(error))
 
         writing = {each: asyncio.create_task(write_to(each)) for each in self._present}
         began_at = time.monotonic()
         try:
-            await write(self._bucket)
+            etags.add(await write(self._bucket))
             await self._await(writing, time.monotonic() - began_at)
+            return tuple(sorted(filter(None, etags)))
         finally:
             if unfinished := [task for task in writing.values() if task.cancel()]:
                 await asyncio.wait(unfinished, timeout=ABORT_S)

@@ -5,9 +5,11 @@ import os
 import secrets
 import time
 from contextlib import AsyncExitStack
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
+from msgspec import msgpack, structs
 
 from tests.support.origin.audits import rot
 from tests.support.origin.fake_bucket import fake_bucket
@@ -95,13 +97,17 @@ async def store(request, tmp_path):
             if content is not None:
                 await writer.bucket.put(key, content)
 
-        async def rot_large() -> None:
-            """The chunk list is written after it, so the dates show nothing."""
-            record = await writer.bucket.get((copy := store.copies["large"]).key)
-            await replace(layout.data_key(copy.id), LARGE[:-3] + b"rot")
-            await replace(copy.key, record)
+        async def restore(content: bytes, **fields: object) -> None:
+            """As a tool that copies a bucket does: the chunk list comes later, so the dates show nothing."""
+            record = await writer.copies.record(copy := store.copies["large"])
+            await replace(key := layout.data_key(copy.id), content)
+            etag = (await writer.bucket.head(key))["e_tag"]
+            fields = {name: (etag,) if value is ... else value for name, value in fields.items()}
+            await replace(copy.key, msgpack.encode(structs.replace(record, **fields)))
 
-        store.replace, store.rot = replace, rot_large
+        # Rot leaves the ETag as it is on record.
+        store.replace, store.restore = replace, restore
+        store.rot = partial(restore, LARGE[:-3] + b"rot", etags=...)
         yield store
 
 
@@ -145,6 +151,32 @@ async def test_a_look_finds(store, harm):
         case "small":
             await store.replace(small.key, b"smell")
     assert await store.judge.lost(None) == ["small" if harm == "small" else "large"]
+
+
+@pytest.mark.parametrize("store", ["declared origin", "declared SeaweedFS"], indirect=True)
+async def test_a_look_finds_an_object_that_was_restored_with_wrong_bytes(store):
+    await store.restore(bytes(len(LARGE)))
+    assert await store.judge.lost() == ["large"]
+
+
+@pytest.mark.parametrize("store", ["declared origin", "declared SeaweedFS"], indirect=True)
+@pytest.mark.parametrize("etags", [("another",), ()], ids=["changed", "of 0.9.0"])
+async def test_an_etag_that_is_not_on_record_costs_one_read_and_then_counts(store, etags):
+    judge, writer = store.judge, store.writer
+    await store.restore(LARGE, etags=etags)
+    assert (await judge.lost(), sum(judge.copies)) == ([], len(etags))
+    assert await mirroring.sound_copies(writer, judge.files, [store.copies["large"].sha256])
+    later = Judge(judge.stores, judge.files)
+    assert (await later.lost(), later.copies) == ([], (0, 0))
+    await store.restore(bytes(len(LARGE)))
+    assert await later.lost() == ["large"]
+
+
+@pytest.mark.parametrize("store", ["declared origin", "declared SeaweedFS"], indirect=True)
+async def test_with_no_etag_on_record_a_look_goes_by_the_dates(store):
+    await store.restore(LARGE, etags=())
+    await store.replace(layout.data_key(store.copies["large"].id), bytes(len(LARGE)), is_dated_later=True)
+    assert await store.judge.lost() == ["large"]
 
 
 async def victims(writer: Origin, folder, count: int) -> list:
