@@ -51,8 +51,8 @@ class CatalogClient(Client):
             return list(filter(None, pool.map(ask, replicas)))
 
     def backups(self) -> list[views.BackupView]:
-        """Lists those that the leader has left at the origin, newest first. It works without a majority."""
-        return self.call("GET", "/v1/catalog/backups", Page[views.BackupView]).items
+        """Lists those that the leader has left in any store, newest first. It works without a majority."""
+        return self._told(self.call("GET", "/v1/catalog/backups", Page[views.BackupView])).items
 
     def back_up(self, path: Path, *, stored: str | None = None) -> BackupInfo:
         """Saves the catalog as it is, or as it is in the `stored` backup of that name.

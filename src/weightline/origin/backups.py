@@ -1,9 +1,10 @@
-"""The catalog's backups at the origin. They are encrypted, since agents and publishers may read a bucket.
+"""The catalog's backups in the stores. They are encrypted, since agents and publishers may read a bucket.
 
 Each is a row of objects, whose names say all that a listing needs and are authenticated with their contents.
 """
 
 import asyncio
+import logging
 import os
 import re
 from collections import defaultdict
@@ -16,6 +17,9 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.every_store import name_of
+from weightline.origin.store import Origin
+from weightline.records.backups import Stamp
 from weightline.records.reasons import Code, WeightlineError
 
 PART_BYTES = 8 * 1024 * 1024
@@ -24,12 +28,14 @@ PART_S = 60.0
 _NONCE_BYTES = 12
 _KEY = re.compile(rf"{layout.BACKUPS}/([\w-]+)/(\d+)-(\d+)-(\d+)-(\d+)-(\w+)\.(\d+)(\.last)?", re.ASCII)
 
+log = logging.getLogger(__name__)
+
 
 class Label(NamedTuple):
     cluster: str
     generation: int
     setbacks: int
-    """How often that generation was found to be behind its own backups, as when all disks are put back."""
+    """How often that generation was found to lack one of its own backups, as when all disks are put back."""
     revision: int
     """The backup has all up to this one."""
     taken_at: int
@@ -37,8 +43,11 @@ class Label(NamedTuple):
 
     @property
     def series(self) -> tuple[int, int]:
-        """Within one, a later backup has all that an earlier one has."""
         return self.generation, self.setbacks
+
+    @property
+    def stamp(self) -> Stamp:
+        return self.generation, self.setbacks, self.revision, self.taken_at
 
     @property
     def name(self) -> str:
@@ -61,6 +70,13 @@ class Backup(NamedTuple):
     @property
     def is_whole(self) -> bool:
         return self.sizes.keys() == {*self.keys}
+
+
+Listings = dict[Origin, list[Backup]]
+
+
+def whole_among(found: Listings) -> list[Label]:
+    return sorted({each.label for there in found.values() for each in there if each.is_whole})
 
 
 def id_of(secret: bytes) -> str:
@@ -94,15 +110,45 @@ async def write(bucket: Bucket, secret: bytes, label: Label, blocks: AsyncIterab
     await put(is_last=True)
 
 
-async def read(bucket: Bucket, secret: bytes, backup: Backup) -> AsyncIterator[bytes]:
-    for key in backup.keys:
+async def read(found: Listings, secret: bytes, label: Label) -> AsyncIterator[bytes]:
+    """Raises once it meets a part that no store has intact."""
+    copies = _copies_of(found, label)
+    for key in next(iter(copies.values())).keys:
+        yield (await _part(copies, secret, key))[1]
+
+
+async def copy(found: Listings, secret: bytes, label: Label, into: Origin) -> Backup | None:
+    """It keeps the parts that are there. None if the other stores cannot give it."""
+    copies = _copies_of(found, label)
+    backup, there = next(iter(copies.values())), {key for each in found[into] for key in each.sizes}
+    for key in (key for key in backup.keys if key not in there):
         try:
-            sealed = await bucket.get(key)
+            sealed, _ = await _part(copies, secret, key)
+        except WeightlineError as error:
+            log.warning("cannot copy a backup of the catalog: %s", error)
+            return None
+        await into.bucket.put(key, sealed)
+    return backup
+
+
+def _copies_of(found: Listings, label: Label) -> dict[Origin, Backup]:
+    return {store: e for store, there in found.items() for e in there if e.label == label and e.is_whole}
+
+
+async def _part(stores: Iterable[Origin], secret: bytes, key: str) -> tuple[bytes, bytes]:
+    """As it is stored, and decrypted."""
+    trouble, spoilt = None, []
+    for store in stores:
+        try:
+            sealed = await store.bucket.get(key)
             nonce, rest = sealed[:_NONCE_BYTES], sealed[_NONCE_BYTES:]
-            yield await asyncio.to_thread(AESGCM(secret).decrypt, nonce, rest, key.encode())
+            return sealed, await asyncio.to_thread(AESGCM(secret).decrypt, nonce, rest, key.encode())
         except (Gone, InvalidTag, ValueError):
-            message = f"the origin has lost or altered {key}; use another backup"
-            raise WeightlineError(Code.CONFLICT, message, "damaged_backup") from None
+            spoilt.append(name_of(store))
+        except WeightlineError as error:
+            trouble = error
+    message = f"{key} is lost or altered in {' and '.join(spoilt)}; use another backup"
+    raise trouble or WeightlineError(Code.CONFLICT, message, "damaged_backup")
 
 
 async def delete(bucket: Bucket, backups: Iterable[Backup]) -> None:

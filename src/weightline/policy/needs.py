@@ -7,6 +7,7 @@ from typing import NamedTuple, assert_never
 from weightline.policy.state import CatalogState
 from weightline.records.anywhere import Dealings, RemoteStart, Split
 from weightline.records.attachments import Attachment, Binding, Stage
+from weightline.records.backups import OwnBackups
 from weightline.records.catalog import LiveRecord
 from weightline.records.changes import LoggedChange
 from weightline.records.custody import Custody
@@ -77,7 +78,7 @@ _REASONS = {
 _NamedAfterVersions = Version | LastUse
 _OfMachines = Machine | Inventory | Errands | Enrolment | Lease | Custody | Demand | PodAccess | PodGroup
 _OfSites = Ruling | Taken | Retention | Consent | Site | Invitation | Standing | Split | Dealings
-_OfStores = Mirror | Bid | Stored | ScrubPlace | ImportRound | ImportMark | ImportTrace
+_OfStores = Mirror | Bid | Stored | ScrubPlace | OwnBackups | ImportRound | ImportMark | ImportTrace
 _Needless = _OfMachines | _OfSites | _OfStores | DeletedDeployments | Team | NamedToken | LoggedChange
 """A new kind of record fails the check of types until it is listed here or read in `_needs_of`."""
 

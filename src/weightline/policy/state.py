@@ -9,6 +9,7 @@ from weightline.policy.quotas import Quotas
 from weightline.policy.uncounted import Uncounted
 from weightline.records.anywhere import Dealings, RemoteStart, Split
 from weightline.records.attachments import Attachment, Binding, Target
+from weightline.records.backups import OwnBackups
 from weightline.records.catalog import Change, Deletion, LiveRecord
 from weightline.records.changes import LoggedChange
 from weightline.records.custody import Custody
@@ -129,6 +130,7 @@ class CatalogState:
         self.bids: dict[str, Bid] = {}
         self.stored: dict[str, Stored] = {}
         self.scrub_places: dict[str, ScrubPlace] = {}
+        self.own_backups: dict[str, OwnBackups] = {}
         self.tables: dict[type, dict[str, Any]] = {
             Version: self.versions,
             Machine: self.machines,
@@ -167,6 +169,7 @@ class CatalogState:
             Bid: self.bids,
             Stored: self.stored,
             ScrubPlace: self.scrub_places,
+            OwnBackups: self.own_backups,
         }
         # Dicts, not sets, so that iteration order repeats from run to run.
         self.starts_on: defaultdict[str, dict[str, Start]] = defaultdict(dict)

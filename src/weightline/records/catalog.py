@@ -2,6 +2,7 @@
 
 from weightline.records.anywhere import Dealings, RemoteStart, Split
 from weightline.records.attachments import Attachment, Binding
+from weightline.records.backups import OwnBackups
 from weightline.records.base import Data
 from weightline.records.changes import LoggedChange
 from weightline.records.custody import Custody
@@ -94,6 +95,7 @@ LiveRecord = (
     | Bid
     | Stored
     | ScrubPlace
+    | OwnBackups
 )
 Record = LiveRecord | EndedStart | Request | Expiry | PurgedManifest
 

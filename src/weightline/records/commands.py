@@ -6,6 +6,7 @@ from msgspec import UNSET, UnsetType
 
 from weightline.records.anywhere import Dealings, Offer, Split
 from weightline.records.attachments import Target
+from weightline.records.backups import OwnBackups
 from weightline.records.base import Data, Stamp
 from weightline.records.deadlines import Deadline
 from weightline.records.deltas import Delta
@@ -195,7 +196,7 @@ class RecordDamage(Data, tag=True):
 class RecordStores(Data, tag=True):
     """A mirror's record is merged with the known one, and the others replace theirs."""
 
-    records: tuple[Mirror | Stored | ScrubPlace, ...]
+    records: tuple[Mirror | Stored | ScrubPlace | OwnBackups, ...]
 
 
 class Vote(Data, tag=True):

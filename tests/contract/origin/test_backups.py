@@ -1,33 +1,47 @@
 """The leader's backups are secret, bounded in number, and never pushed out by a worse catalog's."""
 
 import asyncio
+from contextlib import asynccontextmanager, nullcontext
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
-from tests.support.origin.stand_in import origin_in_loop
+from tests.support.origin.mirrored import mirror_of
 from weightline.catalog import operations
+from weightline.common.config import OriginAccess
 from weightline.controller.backups import KEPT, KEPT_OF_EARLIER, Backups
 from weightline.net.pki.authority import Authority
 from weightline.origin import backups
-from weightline.records.reasons import WeightlineError
+from weightline.origin.store import Origin
+from weightline.origin.stores import Stores
+from weightline.records.levels import LEAST_LEVEL, LEVEL
+from weightline.records.mirrors import Mirror
+from weightline.records.reasons import Code, WeightlineError
 
 HOUR_S = 3600.0
 
 
 class Site:
     def __init__(self, origin, tmp_path, monkeypatch) -> None:
-        self.now, self.leader, self.bucket = 1e9, "c0", origin.writer().bucket
+        self.stores = Stores(Origin(OriginAccess(url=origin.url), token=origin.admin_token))
+        self.now, self.leader, self.bucket = 1e9, "c0", self.stores.origin.bucket
+        self._origin, self._folder = origin, tmp_path
         Authority.create(tmp_path / "authority")
-        state = SimpleNamespace(versions={"m:1": None}, enrolments={})
+        state = SimpleNamespace(versions={"m:1": None}, enrolments={}, own_backups={})
         self.catalog = SimpleNamespace(
-            cluster="own", generation=5, revision=100, recovering=False, state=state, barrier=AsyncMock()
+            cluster="own",
+            generation=5,
+            revision=100,
+            format=LEVEL,
+            recovering=False,
+            state=state,
+            barrier=AsyncMock(),
         )
         self.core = SimpleNamespace(
             catalog=self.catalog,
-            origin=(own := SimpleNamespace(bucket=self.bucket)),
-            stores=SimpleNamespace(origin=own, mirrors=[]),
+            stores=self.stores,
+            submit=AsyncMock(side_effect=lambda c: state.own_backups.update(backups=c.records[0])),
             config=SimpleNamespace(
                 name="c0", mirror=None, backup_every_s=HOUR_S, authority=tmp_path / "authority"
             ),
@@ -51,7 +65,25 @@ class Site:
             self.catalog.revision += 10
             await self.backups.look()
             await self.backups.look()
-        return [each.label.name for each in await self.backups.readable()]
+        return [*(await self.backups.readable())[0]]
+
+    @asynccontextmanager
+    async def mirror(self, name: str):
+        async with mirror_of(self._origin, self._folder / name) as mirror:
+            (records := self.core.recovery.facts.mirrors)[name] = Mirror(name, mirror.url)
+            self.stores.follow(records.values())
+            yield next(each.bucket for each in self.stores.mirrors if each.record.name == name)
+
+    def snapshot(self):
+        """Returns the call that puts the controllers' disks back."""
+        revision, entered = self.catalog.revision, dict(self.catalog.state.own_backups)
+
+        def put_back() -> None:
+            self.catalog.revision, self.backups = revision + 1, Backups(self.core)
+            self.catalog.state.own_backups.clear()
+            self.catalog.state.own_backups.update(entered)
+
+        return put_back
 
     async def read(self, name: str) -> bytes:
         return b"".join([block async for block in await self.backups.read(name)])
@@ -69,11 +101,87 @@ async def test_one_is_taken_each_hour_and_the_last_day_is_kept(site):
     assert (site.backups.age_s, site.backups.notices()) == (0, [])
 
 
-async def test_a_mirror_gets_each_and_keeps_as_many(site, tmp_path):
-    async with origin_in_loop(tmp_path / "mirror") as mirror:
-        site.core.stores.mirrors = [SimpleNamespace(bucket=(bucket := mirror.writer().bucket), is_away=False)]
+def failing(bucket, method: str):
+    refusal = WeightlineError(Code.ORIGIN_UNAVAILABLE, "the disk is full")
+    return patch.object(bucket, method, AsyncMock(side_effect=refusal))
+
+
+async def test_a_mirror_gets_each_and_keeps_as_many(site):
+    async with site.mirror("mirror") as bucket:
         await site.pass_hours(KEPT + 2)
         assert await backups.listed(bucket) == await backups.listed(site.bucket)
+
+
+@pytest.mark.parametrize("bad", [0, 1], ids=["origin", "first mirror"])
+async def test_a_store_that_takes_none_holds_up_no_other_is_named_and_gets_them_later(site, bad):
+    async with site.mirror("a") as first, site.mirror("b") as second:
+        with failing([site.bucket, first][bad], "put"):
+            assert len(await site.pass_hours(5)) == len(await backups.listed(second)) == 5
+            (notice,) = site.backups.notices()
+            assert ["the origin", "mirror a"][bad] in notice and "the disk is full" in notice
+        await site.backups.look()
+        assert (
+            await backups.listed(site.bucket) == await backups.listed(first) == await backups.listed(second)
+        )
+        assert site.backups.notices() == []
+
+
+async def test_a_mirror_that_hangs_holds_up_no_backup(site):
+    async def hang(*_):
+        await asyncio.Future()
+
+    site.core.config.backup_every_s = 0.12
+    site.backups = Backups(site.core)
+    async with site.mirror("a") as hung, asyncio.timeout(60):
+        with patch.object(hung, "put", hang):
+            assert len(await site.pass_hours(3)) == 3
+
+
+async def test_backups_are_listed_and_read_from_whichever_store_has_them(site):
+    async with site.mirror("a") as mirror:
+        newer, older = await site.pass_hours(2)
+        first, second = await backups.listed(site.bucket)
+        await backups.delete(site.bucket, [second])
+        for bucket, key in zip((site.bucket, mirror), first.keys, strict=True):
+            await bucket.delete(key)
+            await bucket.put(key, b"rotten" * 10)
+        assert await site.pass_hours(0) == [newer, older]
+        assert [await site.read(each) for each in (older, newer)] == [
+            b"a secret of revision 110",
+            b"a secret of revision 120",
+        ]
+        with failing(mirror, "sizes"):
+            found, notice = await site.backups.readable()
+            assert [*found] == [older] and "mirror a" in notice
+
+
+@pytest.mark.parametrize("lost_hours", [1, 5])
+@pytest.mark.parametrize("has_mirror", [False, True])
+async def test_a_rollback_that_the_catalog_has_overtaken_deletes_none_of_the_last_three(
+    site, lost_hours, has_mirror
+):
+    """With a new mirror, the catalog takes backups of its own before it can see the lost ones."""
+    await site.pass_hours(2)
+    put_back = site.snapshot()
+    before = (await site.pass_hours(lost_hours))[:KEPT_OF_EARLIER]
+    put_back()
+    site.catalog.revision += 1000
+    async with site.mirror("new") if has_mirror else nullcontext():
+        with failing(site.bucket, "sizes"):
+            await site.pass_hours(4 * has_mirror) if has_mirror else None
+        names = await site.pass_hours(KEPT + 2)
+        assert names[KEPT:] == before
+        site.backups = Backups(site.core)
+        assert (await site.pass_hours(2))[KEPT:] == before
+
+
+async def test_two_histories_that_reach_one_revision_have_a_name_each(site):
+    put_back = site.snapshot()
+    (first,) = await site.pass_hours(1)
+    put_back()
+    site.catalog.revision -= 1
+    second, kept = await site.pass_hours(1)
+    assert kept == first != second and await site.read(second)
 
 
 async def test_the_origins_readers_can_neither_read_nor_alter_one(site, tmp_path):
@@ -87,21 +195,20 @@ async def test_the_origins_readers_can_neither_read_nor_alter_one(site, tmp_path
         await site.read(newer)
     assert await site.read(older)
     Authority.create(tmp_path / "authority")
-    assert await site.backups.readable() == []
+    assert await site.pass_hours(0) == []
     await site.backups.look()
     assert await site.read(newer) == b"a secret of revision 120"
 
 
+@pytest.mark.parametrize("level", [LEAST_LEVEL, LEVEL])
 @pytest.mark.parametrize(
     ("generation", "revision"), [(6, 0), (5, 0), (4, 9_000)], ids=["new", "set back", "left out"]
 )
-async def test_an_outdated_catalog_does_not_push_out_the_good_backups(site, generation, revision):
-    good = await site.pass_hours(KEPT)
-    site.catalog.generation, site.catalog.revision, site.backups = (
-        generation,
-        revision + 1,
-        Backups(site.core),
-    )
+async def test_an_outdated_catalog_does_not_push_out_the_good_backups(site, generation, revision, level):
+    site.catalog.format = level
+    put_back, good = site.snapshot(), await site.pass_hours(KEPT)
+    put_back()
+    site.catalog.generation, site.catalog.revision = generation, revision + 1
     assert {*await site.pass_hours(KEPT - 1)} > {*good}
     names = await site.pass_hours(KEPT)
     stay = good if generation < 5 else good[:KEPT_OF_EARLIER]
@@ -148,6 +255,6 @@ async def test_one_that_the_origin_does_not_take_lets_compaction_go_on(site, ori
     monkeypatch.setattr(site, "blocks", blocks)
     monkeypatch.setattr(site.bucket, "put", AsyncMock(side_effect=TimeoutError))
     # Its frames stay for as long as the error does, which in a cycle is until the next full collection.
-    with pytest.raises(TimeoutError) as kept:
+    with pytest.raises(WeightlineError, match="does not answer") as kept:
         await site.pass_hours(1)
     assert kept and not reading

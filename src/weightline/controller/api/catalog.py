@@ -9,7 +9,7 @@ from pathlib import Path
 from time import monotonic
 
 from aiohttp import StreamReader, web
-from msgspec import convert
+from msgspec import UNSET, convert
 from msgspec.structs import asdict, replace
 
 from weightline.catalog import operations
@@ -74,14 +74,13 @@ async def back_up_catalog(api: Api, request: web.Request) -> web.StreamResponse:
 
 @routes("GET /v1/catalog/backups", "admin", Lane.LONG)
 async def list_backups(api: Api) -> Page[views.BackupView]:
-    """List the backups that the leader has left at the origin, newest first. It needs no open catalog."""
-    found = await api.core.backups.readable()
-    return Page(
-        [
-            views.BackupView(b.name, b.taken_at, b.generation, b.revision, sum(sizes.values()))
-            for b, sizes in found
-        ]
-    )
+    """List the backups that the leader has left in any store, newest first. It needs no open catalog."""
+    found, notice = await api.core.backups.readable()
+    items = [
+        views.BackupView(name, b.taken_at, b.generation, b.revision, sum(sizes.values()))
+        for name, (b, sizes) in found.items()
+    ]
+    return Page(items, notice=notice or UNSET)
 
 
 @routes("GET /v1/catalog/backups/{name}", "admin", Lane.LONG, "application/octet-stream")
