@@ -5,7 +5,7 @@ mark. A purge leaves that mark before it looks for objects, so whichever comes s
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 
@@ -18,11 +18,13 @@ from weightline.origin.checks import Haste
 from weightline.origin.examiner import Examiner
 from weightline.origin.layout import Claim, Kind, Record, StoredCopy
 from weightline.origin.listing import exists, leave_witness, whole_sizes
+from weightline.origin.reading import read_range
 from weightline.origin.store import Origin
-from weightline.origin.stores import MirrorStore, read_range
+from weightline.origin.stores import MirrorStore
 from weightline.origin.tasks import in_parallel
 from weightline.records.deltas import all_stored
 from weightline.records.manifests import FileEntry
+from weightline.records.mirrors import Unmarked
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 
@@ -44,13 +46,28 @@ async def sound_copies(
     files: Sequence[FileEntry],
     read: Collection[str] = (),
     on_read: Callable[[int], Awaitable[None]] | None = None,
+    unmarked: set[Unmarked] | None = None,
 ) -> dict[str, StoredCopy]:
-    """By SHA-256. Sizes are compared, and those in `read` are hashed, which marks a damaged copy."""
+    """By SHA-256. Sizes are compared, and those in `read` are hashed, which marks a damaged copy.
+
+    It keeps in `unmarked` the damaged copies that it cannot mark, and tries again to mark those it is given.
+    """
+    known = set() if unmarked is None else unmarked
     found, examiner = (
         await store.copies.find([file.sha256 for file in files]),
-        Examiner(store.bucket, store.copies),
+        Examiner(store.bucket, store.copies, may_mark=False),
     )
     examiner.on_read = on_read or examiner.on_read
+
+    # An entry must not outlast its copy, or the store would never count as whole again.
+    listed = {copy.id for copies in found.values() for copy in copies}
+    known -= {e for e in known if e[0] == store.hashed_as and e[1] in found and e[2] not in listed}
+
+    async def mark(copy: StoredCopy) -> None:
+        known.add(entry := (store.hashed_as, copy.sha256, copy.id))
+        with suppress(Gone, WeightlineError):
+            await store.bucket.put(copy.mark_key, b"")
+            known.discard(entry)
 
     async def choose(file: FileEntry) -> StoredCopy | None:
         # A link that a provider has replicated leads to the same object as the origin's.
@@ -60,9 +77,13 @@ async def sound_copies(
             for c in found[file.sha256]
             if c.digest == file.digest and not (is_mirror and c.kind is Kind.LINKED)
         ]
+        for damaged in [each for each in copies if (store.hashed_as, each.sha256, each.id) in known]:
+            await mark(damaged)
+            copies.remove(damaged)
         while copy := await store.copies.dependable(copies):
             if file.sha256 not in read or await examiner.confirms(copy, Haste.AHEAD):
                 return copy
+            await mark(copy)
             copies.remove(copy)
         return None
 
@@ -86,12 +107,18 @@ def is_hashed(store: Origin, copy: StoredCopy) -> bool:
     return copy.kind is Kind.LINKED or store.hashed_as in copy.hashed_in
 
 
-async def copy_in(store: Origin, claim: Claim, stores: Sequence[Origin], holders: Sequence[Source]) -> bool:
+async def copy_in(
+    store: Origin,
+    claim: Claim,
+    stores: Sequence[Origin],
+    holders: Sequence[Source],
+    unmarked: Iterable[Unmarked] = (),
+) -> bool:
     """Gives the store the files that it lacks. False if it is being purged there; look afterwards too."""
     if not await store.hold_again(claim):
         return False
     files = files_of(claim)
-    sound, troubles = await sound_copies(store, files), list[WeightlineError]()
+    sound, troubles = await sound_copies(store, files, unmarked={*unmarked}), list[WeightlineError]()
 
     async def copy(file: FileEntry) -> None:
         try:

@@ -87,6 +87,10 @@ def news_among(heard: Iterable[Mirror], known: Mapping[str, Mirror]) -> tuple[Mi
     return tuple(each for each in heard if each.merged(own := known.get(each.name)) != own)
 
 
+Unmarked = tuple[str, str, str]
+"""A store, a file's SHA-256, and the id of a copy that is damaged there but could not be marked so."""
+
+
 class Stored(Data, tag="stored"):
     """What the last look at the stores showed of a version. Evictions look for themselves."""
 
@@ -102,6 +106,8 @@ class Stored(Data, tag="stored"):
     """The ids of the stores that have carried its purge out."""
     problem: str = ""
     """Why the last try to copy or to clear it failed."""
+    unmarked: tuple[Unmarked, ...] = ()
+    """A store that takes no writes cannot remember its own damage."""
 
     def wanting(self, mirrors: Iterable[Mirror]) -> list[str]:
         """The ids of the stores that have yet to get it, or to clear it."""

@@ -128,6 +128,40 @@ def test_an_emptied_store_is_filled_again_from_the_other_and_both_from_a_holder(
     assert not client.get_version("m:1").origin_broken
 
 
+def test_verify_reads_the_mirror_in_any_site_and_says_if_it_cannot(up):
+    lab = up(sites=2, machines=1, controllers=1, mirror=True)
+    source, second = publish(lab, "m:1", warm=0), lab.client("s1")
+    eventually(lambda: is_hashed(lab, source) and second.get_version("m:1").mirrored)
+
+    def verify() -> str:
+        ended = weightline("--site", "s1", "verify", "m:1", cluster=lab)
+        return ended.stdout + ended.stderr
+
+    assert "mirror" not in verify()
+    rot(objects(lab, "mirror")[0])
+    assert "damaged in mirror mirror" in verify()
+    eventually(lambda: has_right(lab, "mirror", source))
+    lab.fault("kill", "mirror")
+    assert "mirror mirror was not checked" in verify()
+
+
+@pytest.mark.parametrize("store", ["origin", "mirror"])
+def test_rot_in_a_store_that_takes_no_writes_is_no_loss_and_is_not_forgotten(lab, store):
+    client, source = lab.client(), publish(lab, "m:1", warm=0)
+    eventually(lambda: is_hashed(lab, source))
+    rot(objects(lab, store)[0])
+    # Every write begins as a draft.
+    (drafts := lab.layout.disk(store) / "drafts").rename(aside := drafts.with_name("aside"))
+    drafts.touch()
+    client.verify(version="m:1")
+    eventually(lambda: any("m:1" in each and "disk error" in each for each in client.cluster().notices), 60)
+    version = client.get_version("m:1")
+    assert not (version.origin_broken or version.mirrored)
+    drafts.unlink()
+    aside.rename(drafts)
+    eventually(lambda: has_right(lab, store, source) and client.get_version("m:1").mirrored, 90)
+
+
 def test_a_bucket_is_added_to_a_running_cluster_and_wrong_ones_are_refused(up, tmp_path, monkeypatch):
     (tmp_path / "s3").mkdir()
     with s3_server(tmp_path / "s3") as s3:

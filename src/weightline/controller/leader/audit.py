@@ -69,7 +69,7 @@ class Audit:
         ask_trusted_site: Callable[[Version], Awaitable[list[Damage]]] = lambda _: asyncio.sleep(0, []),
         found_elsewhere: Callable[[], set[tuple[str, str]]] = set,
         site_with: Callable[[str], str | None] = lambda _: None,
-        mirrored_among: Callable[[Version, set[str]], Awaitable[set[str]]] = lambda *_: asyncio.sleep(
+        mirrored_among: Callable[[Version, list[Damage]], Awaitable[set[str]]] = lambda *_: asyncio.sleep(
             0, set()
         ),
         on_suspected: Callable[[str, Collection[str]], None] = lambda *_: None,
@@ -228,7 +228,7 @@ class Audit:
     async def _record(self, version: Version, damage: list[Damage], unseen: Collection[str]) -> None:
         if unseen and _may_omit_files(version):
             return
-        mirrored = await self.mirrored_among(version, {each.sha256 for each in damage if each.marked})
+        mirrored = await self.mirrored_among(version, damage)
         damage = [each for each in damage if each.sha256 not in mirrored]
         damage += [each for each in version.damage if each.sha256 in unseen]
         # Those that are not marked at the origin come first, since only this record keeps publishers off.
@@ -240,11 +240,14 @@ class Audit:
         """Returns once each of these files that is under suspicion is known to be sound, or is marked."""
         try:
             async with asyncio.timeout(SAVE_WAITS_S):
-                for name in sorted(self._broken):
-                    version = self._catalog.state.versions.get(name)
-                    if version is None or not (suspects := _suspects(version).keys() & hashes):
+                state, origin = self._catalog.state, self._stores.origin.hashed_as
+                unmarked = {name: each.unmarked for name, each in state.stored.items() if each.unmarked}
+                for name in sorted(self._broken.union(unmarked)):
+                    read = {sha256 for store, sha256, _ in unmarked.get(name, ()) if store == origin}
+                    version = state.versions.get(name)
+                    if version is None or not (suspects := (_suspects(version).keys() | read) & {*hashes}):
                         continue
-                    if not all(each.marked for each in await self.examine(name, only=suspects)):
+                    if not all(each.marked for each in await self.examine(name, read, suspects)):
                         message = f"{name} has a damaged file, and controllers cannot write to the origin"
                         raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message)
         except TimeoutError:

@@ -15,7 +15,7 @@ from weightline.origin.layout import Kind
 from weightline.origin.mirroring import files_of, sound_copies
 from weightline.policy.sites.places import crowding, may_hold
 from weightline.records.commands import RecordStores
-from weightline.records.mirrors import ScrubPlace
+from weightline.records.mirrors import ScrubPlace, Unmarked
 from weightline.records.reasons import WeightlineError
 from weightline.records.sites import ORIGIN
 
@@ -111,10 +111,13 @@ class Scrub:
                     for store in upkeep.stores_for(claim):
                         with suppress(Gone, WeightlineError):
                             upkeep.require_present(store)
-                            if not await sound_copies(store, [file], [file.sha256], self._pace):
-                                upkeep.suspect(name, ())
+                            unmarked = set[Unmarked]()
+                            if not await sound_copies(store, [file], [file.sha256], self._pace, unmarked):
+                                upkeep.suspect(name, [file.sha256] * bool(unmarked))
                                 await core.names.make_known([name] * (store is core.origin))
                                 core.audit.examine_soon([name])
+                                if unmarked and store is core.origin:
+                                    await core.audit.examine(name, [file.sha256])
                     yield count
 
     async def _pace(self, read_bytes: int) -> None:

@@ -6,7 +6,7 @@ other may both do it, which costs only a second copy.
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, suppress
 from functools import partial
 from itertools import islice
@@ -21,6 +21,7 @@ from weightline.controller.mirrors import Mirrors
 from weightline.controller.sessions.file_users import FileUsers
 from weightline.origin import mirroring
 from weightline.origin.bucket import Gone
+from weightline.origin.every_store import ask_each, name_of
 from weightline.origin.layout import Claim
 from weightline.origin.mirroring import files_of, sound_copies
 from weightline.origin.store import Origin
@@ -34,12 +35,12 @@ from weightline.records.commands import RecordStores
 from weightline.records.deltas import all_stored
 from weightline.records.levels import MIRRORS_LEVEL
 from weightline.records.manifests import FileEntry
-from weightline.records.mirrors import Stored
+from weightline.records.mirrors import Stored, Unmarked
 from weightline.records.parts import copy_names
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Ruling, Taken
 from weightline.records.sites import ORIGIN
-from weightline.records.versions import Version
+from weightline.records.versions import MAX_DAMAGE, Damage, Version
 from weightline.sites.calls import Call
 
 POLL_S, IDLE_POLL_S = 0.2, 1.0
@@ -60,6 +61,7 @@ class Look(Data):
     """Otherwise its record will do."""
     suspects: tuple[str, ...] = ()
     """SHA-256s whose bytes it should read in the mirrors."""
+    unmarked: tuple[Unmarked, ...] = ()
 
 
 LOOK = Call("look_at_stores", Look, Stored)
@@ -115,18 +117,22 @@ class Upkeep:
                 await within(self.look(name), CALLER_WAITS_S)
 
     async def verify(self, name: str) -> str:
-        """Reads the version in the mirrors, and says what is wrong there."""
+        """Hashes the version in each mirror, from this site. It names those that are unread or wanting."""
         if not self._stores.mirrors or self.is_purged(name):
             return ""
+        claim = await self.claim_of(name)
+        files, unmarked = files_of(claim), {*self._known(name).unmarked}
+        read = partial(sound_copies, files=files, read={file.sha256 for file in files}, unmarked=unmarked)
+        sound, failures = await ask_each(self.stores_for(claim)[1:], read)
+        wanting = [store for store, copies in sound.items() if len(copies) < len(files)]
+        outlook = "which is being filled"
         try:
-            stored = await self.look(name, [file.sha256 for file in files_of(await self.claim_of(name))])
+            await self.look(name, unmarked=unmarked)
         except WeightlineError as error:
-            return f"The mirrors were not checked: {error}"
-        wanting = stored.wanting(self._mirrors.in_use)
-        names = [each.record.name for each in self._stores.mirrors if each.id in wanting or each.is_away]
-        return f"Mirror {', '.join(names)} is away, or lacks some of {name} and is being filled." * bool(
-            names
-        )
+            outlook = f"which cannot be filled just now: {error}"
+        notices = [f"The copy in {name_of(store)} was not checked: {why}." for store, why in failures.items()]
+        notices += (f"Some of {name} is missing or damaged in {name_of(e)}, {outlook}." for e in wanting)
+        return " ".join(notices)
 
     async def after_purge(self, names: Collection[str]) -> tuple[str, ...]:
         """Clears the mirrors that answer, and names the others."""
@@ -139,27 +145,47 @@ class Upkeep:
             left.update(stored.wanting(mirrors))
         return tuple(each.name for each in mirrors if each.id in left)
 
-    async def mirrored_among(self, version: Version, hashes: Collection[str]) -> set[str]:
-        """Those of these files, which the origin has lost, that a mirror has. It sets off their mending."""
-        if not (hashes and self._stores.mirrors):
+    async def mirrored_among(self, version: Version, damage: Sequence[Damage]) -> set[str]:
+        """The SHA-256s of the origin's damaged files that a mirror has. It sets off their mending."""
+        if not (damage and self._stores.mirrors):
             return set()
-        found, files = set[str](), [file for file in version.manifest.files if file.sha256 in hashes]
-        for mirror in (each for each in self._stores.mirrors if not each.is_away):
-            with suppress(Gone, WeightlineError):
-                found.update(await sound_copies(mirror, files))
-        await self.after_save(version.name)
+        hashes, unmarked = {each.sha256 for each in damage}, {*self._known(version.name).unmarked}
+        files, origin = (
+            [file for file in version.manifest.files if file.sha256 in hashes],
+            self._stores.origin,
+        )
+        present = [each for each in self._stores.mirrors if not each.is_away]
+        sound, _ = await ask_each(present, partial(sound_copies, files=files, unmarked=unmarked))
+        found = set[str]().union(*sound.values())
+        newest = {each.sha256: each.newest for each in damage if not each.marked and each.sha256 in found}
+        try:
+            for sha256, copies in (await origin.copies.find(newest)).items():
+                unmarked.update((origin.hashed_as, sha256, c.id) for c in copies if c.id <= newest[sha256])
+            await within(self.look(version.name, unmarked=unmarked), CALLER_WAITS_S)
+        except (Gone, WeightlineError, TimeoutError):
+            return found.difference(newest)  # Then only the version's own record remembers those.
         return found
 
-    async def look(self, name: str, suspects: Collection[str] = (), is_fresh: bool = True) -> Stored:
+    def _known(self, name: str) -> Stored:
+        return self._catalog.state.stored.get(name) or Stored(name)
+
+    async def look(
+        self,
+        name: str,
+        suspects: Collection[str] = (),
+        is_fresh: bool = True,
+        unmarked: Iterable[Unmarked] = (),
+    ) -> Stored:
         """Records which stores have all of the version. What is known of one that is away stays.
 
         `suspects` are read in the mirrors. At the origin the audit reads them, and marks what is damaged.
         """
-        known = self._catalog.state.stored.get(name) or Stored(name)
+        known = self._known(name)
+        damaged = {*known.unmarked, *unmarked}
         claim = await self.claim_of(name)
         only_in = claim.terms.only_in
         if other := self._mirrors.site_in_charge(only_in):
-            asked = Look(name, is_fresh, tuple(suspects))
+            asked = Look(name, is_fresh, tuple(suspects), tuple(unmarked))
             return await self._record(await self._core.sites.ask(other, LOOK, asked, 6 * CALLER_WAITS_S))
         if self.is_purged(name):
             return await self._record(
@@ -174,7 +200,9 @@ class Upkeep:
                 # Held first, so that no other version's purge takes a file that has been seen.
                 if store.id != ORIGIN and not await store.hold_again(claim):
                     return False
-                copies = await sound_copies(store, files, () if store.id == ORIGIN else suspects)
+                copies = await sound_copies(
+                    store, files, () if store.id == ORIGIN else suspects, unmarked=damaged
+                )
                 if len(copies) < len(files):
                     return False
                 if store.id != ORIGIN:
@@ -195,8 +223,12 @@ class Upkeep:
         if stores[0] is not self._stores.origin:
             refuse_after_promotion()
         problem = "" if len(whole) == len(stores) else known.problem or next(iter(problems), "")
+        # Another look may have recorded more meanwhile.
+        damaged |= {*self._known(name).unmarked}.difference(known.unmarked)
+        left = tuple(sorted(e for e in damaged if any(e[0] == s.hashed_as for s in stores))[:MAX_DAMAGE])
+        whole = tuple(s.id for s in stores if s.id in whole and all(e[0] != s.hashed_as for e in left))
         return await self._record(
-            Stored(name, claim.manifest.bytes, only_in, whole, is_hashed, problem=problem)
+            Stored(name, claim.manifest.bytes, only_in, whole, is_hashed, problem=problem, unmarked=left)
         )
 
     async def _answer(self, asked: Look) -> Stored:
@@ -207,7 +239,9 @@ class Upkeep:
             raise WeightlineError(Code.CONFLICT, f"another site looks after {asked.version}")
         if asked.suspects:
             self.suspect(asked.version, asked.suspects)
-        return known if known and not asked.is_fresh else await self.look(asked.version)
+        return (
+            known if known and not asked.is_fresh else await self.look(asked.version, unmarked=asked.unmarked)
+        )
 
     async def _while_leading(self, step: Callable[[], Awaitable[None]]) -> None:
         core = self._core
@@ -324,7 +358,9 @@ class Upkeep:
                     return False
         sources, trouble = sorted(present, key=lambda each: each is store), None
         try:
-            is_wanted = await mirroring.copy_in(store, claim, sources, list(self._holders_of(name)))
+            is_wanted = await mirroring.copy_in(
+                store, claim, sources, list(self._holders_of(name)), self._known(name).unmarked
+            )
         except WeightlineError as error:
             trouble = error
         # A purge leaves its mark before it looks for files, so it may have missed those just written.
