@@ -6,15 +6,13 @@ import os
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from weightline.common.chunks import HASH_BYTES, Buffer, hash_chunks
-from weightline.origin.errors import Gone
-from weightline.origin.stores import Stores, drop
-from weightline.origin.tasks import in_parallel, together
+from weightline.origin.stores import Stores
+from weightline.origin.tasks import drop, in_parallel, together
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
@@ -25,7 +23,8 @@ T = TypeVar("T")
 RANGE_BYTES = 8 * 1024**2
 _LARGE_FILES, _RANGES_AHEAD = 4, 8
 """So many files at once, with so many ranges each. That is the memory that a download holds."""
-_ATTEMPTS = 4
+_ATTEMPTS = 8
+"""Each may meet another store, which is wrong in other chunks."""
 PATIENCE_S = 45.0
 
 
@@ -61,49 +60,49 @@ async def download(
     await together(in_parallel(fetch, large, _LARGE_FILES), in_parallel(fetch, small))
 
 
+async def read_right(stores: Stores, file: FileEntry, chunk_list: Buffer, offset: int, length: int) -> Buffer:
+    """Whole chunks, which it has checked."""
+    for _ in range(_ATTEMPTS):
+        pieces = [piece async for piece in stores.read(file, offset, length, at_once=True)]
+        data = pieces[0] if len(pieces) == 1 else b"".join(pieces)
+        if not (wrong := await asyncio.to_thread(_wrong_chunks, file, chunk_list, data, offset)):
+            return data
+        for chunk in wrong:
+            stores.doubt(file, chunk)
+    raise _damaged(file)
+
+
+def _wrong_chunks(file: FileEntry, chunk_list: Buffer, data: Buffer, offset: int) -> list[int]:
+    found, first = hash_chunks(data, file.chunk_bytes), offset // file.chunk_bytes
+    right = memoryview(chunk_list)[first * HASH_BYTES :]
+    starts = enumerate(range(0, len(found), HASH_BYTES), first)
+    return [chunk for chunk, at in starts if found[at : at + HASH_BYTES] != right[at : at + HASH_BYTES]]
+
+
 async def _fetch(
     stores: Stores, file: FileEntry, target: Path, on_bytes: Callable[[FileEntry, int], object]
 ) -> None:
-    """Chunks are checked as they come, so that a wrong one is asked of another store."""
     had = await asyncio.to_thread(_make, target, file.bytes)
     chunk_list, whole = await _patiently(partial(stores.chunk_list, file)), hashlib.sha256()
     step = max(1, RANGE_BYTES // file.chunk_bytes) * file.chunk_bytes
 
-    def wrong_chunk(data: Buffer, offset: int) -> int | None:
-        first, found = offset // file.chunk_bytes, hash_chunks(data, file.chunk_bytes)
-        for number, at in enumerate(range(0, len(found), HASH_BYTES), first):
-            if not chunk_list.startswith(found[at : at + HASH_BYTES], number * HASH_BYTES):
-                return number
-        return None
-
     def kept(offset: int, length: int) -> Buffer | None:
         with target.open("rb") as opened:
             data = os.pread(opened.fileno(), length, offset)
-        return data if len(data) == length and wrong_chunk(data, offset) is None else None
+        return data if len(data) == length and not _wrong_chunks(file, chunk_list, data, offset) else None
 
-    def store(data: Buffer, offset: int) -> int | None:
-        if (wrong := wrong_chunk(data, offset)) is None:
-            with target.open("r+b") as opened:
-                opened.seek(offset)
-                opened.write(data)
-        return wrong
-
-    async def read(offset: int, length: int) -> Buffer:
-        pieces = [piece async for piece in stores.read(file, offset, length, at_once=True)]
-        return pieces[0] if len(pieces) == 1 else b"".join(pieces)
+    def store(data: Buffer, offset: int) -> None:
+        with target.open("r+b") as opened:
+            opened.seek(offset)
+            opened.write(data)
 
     async def get(offset: int) -> Buffer:
         length = min(step, file.bytes - offset)
         if offset < had and (data := await asyncio.to_thread(kept, offset, length)):
             return data
-        for _ in range(_ATTEMPTS):
-            data = await _patiently(partial(read, offset, length))
-            if (wrong := await asyncio.to_thread(store, data, offset)) is None:
-                return data
-            stores.forget_copies()
-            with suppress(Gone, WeightlineError):
-                await stores.prefer_right_copy(file, wrong)
-        raise _damaged(file)
+        data = await _patiently(partial(read_right, stores, file, chunk_list, offset, length))
+        await asyncio.to_thread(store, data, offset)
+        return data
 
     offsets, ahead = deque(range(0, file.bytes, step)), deque[asyncio.Task[Buffer]]()
     try:

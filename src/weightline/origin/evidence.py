@@ -13,7 +13,8 @@ from weightline.origin.checks import Haste
 from weightline.origin.examiner import Examiner
 from weightline.origin.proof import Prover
 from weightline.origin.store import Origin
-from weightline.origin.stores import ANSWER_S, Stores, drop
+from weightline.origin.stores import ANSWER_S, Stores
+from weightline.origin.tasks import drop
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Damage

@@ -147,22 +147,6 @@ class Origin:
             drop(*reads)
         raise min(problems, key=lambda e: isinstance(e, WrongBytes), default=_changed(file, Gone("is gone")))
 
-    async def prefer_right_copy(self, file: FileEntry, chunk: int) -> None:
-        """For a chunk that was read wrong. Clocks order a file's copies, and any publisher can add a link."""
-        copies = [copy for copy in await self._look_up(file.sha256) if copy.digest == file.digest]
-        offset = chunk * file.chunk_bytes
-        length = min(file.chunk_bytes, file.bytes - offset)
-
-        async def check(copy: StoredCopy) -> None:
-            with suppress(Gone, WeightlineError):
-                place, record = await self.copies.place(copy), await self.copies.record(copy)
-                pieces = place.bucket.stream(place.key, offset, length, file.bytes, place.version)
-                found = hash_chunks(b"".join([piece async for piece in pieces]), file.chunk_bytes)
-                if record.chunk_list.startswith(found, chunk * HASH_BYTES):
-                    self._right[file.digest] = copy.key
-
-        await in_parallel(check, copies if len(copies) > 1 else ())
-
     def forget_copies(self) -> None:
         """Drops the listed copies after a read gave wrong bytes, since a repair may have added one.
 

@@ -1,4 +1,4 @@
-"""The stores in use: which is the origin, which are its mirrors, and reading from whichever delivers.
+"""The stores in use: which is the origin, and which are its mirrors.
 
 A store's object stands for one store in one role, and so does all that it has learnt. A promotion makes a
 new object for the origin, and those that it replaces refuse writes.
@@ -7,17 +7,15 @@ new object for the origin, and those that it replaces refuse writes.
 import asyncio
 import json
 import logging
-import math
 import os
-import time
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Container, Iterable
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, Callable, Container, Iterable
+from contextlib import suppress
 from copy import copy as shallow_copy
-from typing import Any, NoReturn, Self, TypeVar
+from typing import NoReturn, Self, TypeVar
 
 from msgspec.structs import replace
 
-from weightline.common.chunks import HASH_BYTES, Buffer, hash_chunks
+from weightline.common.chunks import Buffer
 from weightline.common.config import OriginAccess
 from weightline.common.waiting import within
 from weightline.net.network import Network
@@ -25,7 +23,9 @@ from weightline.origin.errors import Gone
 from weightline.origin.layout import Claim
 from weightline.origin.marks import Follower, marks_in
 from weightline.origin.providers import PROMOTED_FROM, Provider
+from weightline.origin.reading import Reader
 from weightline.origin.store import Origin
+from weightline.origin.tasks import drop
 from weightline.policy.sites.places import NOT_ALLOWED_HERE
 from weightline.records.manifests import FileEntry
 from weightline.records.mirrors import Mirror, in_use, latest_promotion
@@ -33,11 +33,6 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Taken
 
 KEYS_VARIABLE = "WEIGHTLINE_MIRROR_KEYS"
-LATE_S = 0.3
-"""A range that has taken this long is asked of the next store too."""
-RACE_EVERY_S = 3.0
-"""Bounds what is read twice: to race a late store, and to see whether one that was given up is back."""
-SHUN_S = 60.0
 ANSWER_S = 2.0
 
 Store = TypeVar("Store", bound=Origin)
@@ -71,12 +66,8 @@ class Stores:
         self._were_origins: set[str] = set()
         self._configured = self._guarded(configured).bucket.access
         self._mirrors: list[MirrorStore] = []
-        self._preferred, self._leading = [configured], configured
         self._first = ""
-        self._race_at = self._trial_at = self._took_s = 0.0
-        self._trial: asyncio.Task[None] | None = None
-        self._shunned: dict[tuple[str, str], float] = {}
-        """By a store's `hashed_as` and a file's digest: when it lacked that, or had it wrong."""
+        self._reader = Reader(configured, lambda sha256: self.on_lost(sha256))
 
     @property
     def mirrors(self) -> list[MirrorStore]:
@@ -108,9 +99,7 @@ class Stores:
             mirrors.append(mirror := known.get(record.id) or self.open(record))
             mirror.record = record
         self._mirrors, self._first = mirrors, first
-        preferred = [*(each for each in mirrors if each.record.name == first), self.origin, *mirrors]
-        if (preferred := list(dict.fromkeys(preferred))) != self._preferred:
-            self._preferred, self._leading = preferred, preferred[0]
+        self._reader.use(self.origin, [*(each for each in mirrors if each.record.name == first), *self.every])
 
     def follow_promotion(self, records: Iterable[Mirror]) -> None:
         """It never goes back, since a catalog may be restored from before one."""
@@ -206,7 +195,7 @@ class Stores:
         """The same origin and connections, for one of several callers that have mirrors of their own."""
         self.follow_promotion(records := list(records))
         twin = shallow_copy(self)
-        twin._mirrors = []
+        twin._mirrors, twin._reader = [], Reader(self.origin, self.on_lost)
         twin.follow(records)
         return twin
 
@@ -236,166 +225,18 @@ class Stores:
         at_once: bool = False,
         on_head: Callable[[], object] = lambda: None,
     ) -> AsyncGenerator[Buffer]:
-        read = self._read_from_any if self._mirrors and length else self.origin.read
-        return read(file, offset, length, at_once, on_head)
+        return self._reader.read(file, offset, length, at_once, on_head)
 
     async def chunk_list(self, file: FileEntry) -> bytes:
-        if not self._mirrors:
-            return await self.origin.chunk_list(file)
-        waiting, errors = self._order(file), dict[Origin, WeightlineError]()
-        asking: dict[asyncio.Task[bytes], Origin] = {}
-        try:
-            while waiting or asking:
-                if waiting:
-                    store = waiting.pop(0)
-                    asking[asyncio.create_task(store.chunk_list(file))] = store
-                patience_s = LATE_S if waiting else None
-                done, _ = await asyncio.wait(asking, timeout=patience_s, return_when="FIRST_COMPLETED")
-                for task in done:
-                    store = asking.pop(task)
-                    try:
-                        return task.result()
-                    except WeightlineError as error:
-                        errors[store] = self._failed(store, file, error)
-        finally:
-            drop(*asking)
-        raise self._cause(errors)
+        return await self._reader.chunk_list(file)
 
-    async def prefer_right_copy(self, file: FileEntry, chunk: int) -> None:
-        async def check(store: Origin) -> None:
-            with suppress(Gone, WeightlineError):
-                await store.prefer_right_copy(file, chunk)
-                offset = chunk * file.chunk_bytes
-                data = await read_range(store, file, offset, min(file.chunk_bytes, file.bytes - offset))
-                found = hash_chunks(data, file.chunk_bytes)
-                if not (await self.chunk_list(file)).startswith(found, chunk * HASH_BYTES):
-                    self._shun(store, file)
-                    self.on_lost(file.sha256)
-
-        await (
-            asyncio.gather(*map(check, self.every))
-            if self._mirrors
-            else self.origin.prefer_right_copy(file, chunk)
-        )
+    def doubt(self, file: FileEntry, chunk: int) -> None:
+        """For a chunk that came wrong. Its next read is right, or raises. Any thread may call it."""
+        self._reader.doubt(file, chunk)
 
     def forget_copies(self) -> None:
         for store in self.every:
             store.forget_copies()
-
-    async def _read_from_any(
-        self, file: FileEntry, offset: int, length: int, at_once: bool, on_head: Callable[[], object]
-    ) -> AsyncGenerator[Buffer]:
-        self._try_preferred(file, offset, length)
-        untried, errors = self._order(file), dict[Origin, WeightlineError]()
-        while untried:
-            store, began_at = untried.pop(0), time.monotonic()
-            pieces = store.read(file, offset, length, at_once, on_head)
-            if untried:
-                pieces = self._race(pieces, store, untried[0], file, offset, length, on_head)
-            try:
-                async with aclosing(pieces):
-                    async for piece in pieces:
-                        offset, length = offset + len(piece), length - len(piece)
-                        yield piece
-                self._took_s = time.monotonic() - began_at
-                return
-            except WeightlineError as error:
-                errors[store] = self._failed(store, file, error)
-        raise self._cause(errors)
-
-    async def _race(
-        self,
-        pieces: AsyncGenerator[Buffer],
-        store: Origin,
-        rival: Origin,
-        file: FileEntry,
-        offset: int,
-        length: int,
-        on_head: Callable[[], object],
-    ) -> AsyncGenerator[Buffer]:
-        """The store's pieces, until the rival has sent the whole range in spite of its later start."""
-
-        async def challenge() -> Buffer:
-            await asyncio.sleep(LATE_S)
-            while self._leading is not rival and time.monotonic() < self._race_at:
-                await asyncio.sleep(LATE_S / 3)
-            self._race_at = time.monotonic() + RACE_EVERY_S
-            return await read_range(rival, file, offset, length)
-
-        given, challenger = 0, asyncio.create_task(challenge())
-        step = asyncio.ensure_future(anext(pieces, None))
-        try:
-            while True:
-                await asyncio.wait([step, challenger], return_when="FIRST_COMPLETED")
-                if not step.done() and not challenger.exception():
-                    self._lead(rival if given < length / 2 and self._leading is store else self._leading)
-                    on_head()
-                    yield memoryview(challenger.result())[given:]
-                    return
-                if (piece := await step) is None:
-                    return
-                given += len(piece)
-                yield piece
-                step = asyncio.ensure_future(anext(pieces, None))
-        finally:
-            drop(step, challenger)
-
-    def _try_preferred(self, file: FileEntry, offset: int, length: int) -> None:
-        """Reads a range there too, which nothing waits for."""
-
-        async def trial() -> None:
-            with suppress(WeightlineError, TimeoutError):
-                await within(read_range(preferred, file, offset, length), max(LATE_S, 2 * self._took_s))
-                self._lead(preferred)
-
-        preferred = self._preferred[0]
-        if self._leading is not preferred and time.monotonic() > self._trial_at:
-            self._trial_at, self._trial = time.monotonic() + RACE_EVERY_S, asyncio.create_task(trial())
-
-    def _lead(self, store: Origin) -> None:
-        if store is not self._leading and store in self._preferred:
-            self._leading, self._race_at, self._trial_at = store, 0.0, time.monotonic() + RACE_EVERY_S
-
-    def _order(self, file: FileEntry) -> list[Origin]:
-        def rank(store: Origin) -> tuple[float, bool]:
-            shunned_at = self._shunned.get((store.hashed_as, file.digest), -math.inf)
-            return max(shunned_at, since), store is not self._leading
-
-        since = time.monotonic() - SHUN_S
-        return sorted(self._preferred, key=rank)
-
-    def _failed(self, store: Origin, file: FileEntry, error: WeightlineError) -> WeightlineError:
-        if error.reason.code is Code.ORIGIN_CHANGED:
-            self._shun(store, file)
-            if store is self.origin:
-                self.on_lost(file.sha256)
-        elif store is self._leading:
-            preferred = self._preferred
-            self._lead(preferred[(preferred.index(store) + 1) % len(preferred) if store in preferred else 0])
-        return error
-
-    def _shun(self, store: Origin, file: FileEntry) -> None:
-        now = time.monotonic()
-        if len(self._shunned) % 4096 == 4095:
-            self._shunned = {key: at for key, at in self._shunned.items() if at > now - SHUN_S}
-        self._shunned[store.hashed_as, file.digest] = now
-
-    def _cause(self, errors: dict[Origin, WeightlineError]) -> WeightlineError:
-        """A file is lost only if every store says so."""
-        lost, origin = Code.ORIGIN_CHANGED, self.origin
-        return errors[min(errors, key=lambda store: (errors[store].reason.code is lost, store is not origin))]
-
-
-async def read_range(store: Origin, file: FileEntry, offset: int, length: int) -> Buffer:
-    pieces: AsyncIterator[Buffer] = store.read(file, offset, length, at_once=True)
-    whole = [piece async for piece in pieces]
-    return whole[0] if len(whole) == 1 else b"".join(whole)
-
-
-def drop(*tasks: "asyncio.Future[Any]") -> None:
-    for task in tasks:
-        task.cancel()
-        task.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
 
 
 def refuse_after_promotion() -> NoReturn:

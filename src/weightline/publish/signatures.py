@@ -19,6 +19,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_pem_public_key
 
 from weightline.common.chunks import Buffer, chunk_bytes_for, digest_of
+from weightline.origin.download import read_right
 from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.publish.hashing import Hasher
@@ -214,8 +215,13 @@ async def check_stored(stores: Stores, manifest: Manifest, key: Key) -> None:
     """Reads every signed file from the stores. Machines verify their copies by the same chunks' digest."""
 
     async def parts(file: FileEntry) -> AsyncGenerator[Buffer]:
-        for start in range(0, file.bytes, step := max(PART_BYTES, file.chunk_bytes)):
-            yield b"".join([each async for each in stores.read(file, start, min(step, file.bytes - start))])
+        """Checked against the manifest first, so that rot is not taken for a forgery."""
+        hashes, step = (
+            await stores.chunk_list(file),
+            max(1, PART_BYTES // file.chunk_bytes) * file.chunk_bytes,
+        )
+        for start in range(0, file.bytes, step):
+            yield await read_right(stores, file, hashes, start, min(step, file.bytes - start))
 
     async def check(file: FileEntry) -> None:
         seen = await signature.check(file.path, file.bytes, parts(file), file.chunk_bytes)

@@ -6,7 +6,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Sequence
-from concurrent.futures import Future, wait
+from concurrent.futures import Future
 from functools import partial
 from itertools import chain
 from statistics import median_high
@@ -83,7 +83,6 @@ QUEUE_ANSWERS, EASING_PER_S, MOST_EASING = 8, 2.0, 0.12
 """If the last answers were all late, a queue stands on the site's link, and the pace eases in proportion."""
 OTHERS_PARTS = 0.75
 """For this share of its own time, a part may wait behind those of other stripes, which is no queue."""
-OTHER_COPIES_S = 5.0
 LOST_S = 30.0
 """A read that shows no progress for this long counts as lost.
 
@@ -190,15 +189,6 @@ class OriginSource:
         tally.arrived_bytes = self._reported_bytes - reported
         if self._reads and (oldest := self._reads[0].outcome).done() and oldest.exception():
             self.mover.wake() if tally.kept or tally.wrong else oldest.result()
-
-    def look_for_right_copy(self, wrong: Piece) -> None:
-        """So that the next try reads that one, if the origin has several."""
-        if wrong.chunk != CHUNK_LIST:
-            looking = self._reader.submit(
-                self._reader.stores.prefer_right_copy(wrong.file.entry, wrong.chunk)
-            )
-            wait([looking], OTHER_COPIES_S)
-            looking.cancel()
 
     def abort(self) -> None:
         self.mover.wake()

@@ -189,7 +189,8 @@ class StripeFetcher:
                 raise
             return self._failure(error)
         if tally.wrong and isinstance(source, OriginSource):
-            source.look_for_right_copy(action.asked[len(tally.kept)])
+            wrong = action.asked[len(tally.kept)]
+            self._context.stores.doubt(wrong.file.entry, wrong.chunk)
         return self._try(source.attend, tally) or tally
 
     def _try(self, call: Callable[..., None], *arguments: object) -> events.Event | None:

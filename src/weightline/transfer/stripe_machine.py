@@ -344,6 +344,9 @@ class StripeMachine:
         else:
             message = f"{path} has changed at the origin; publish the version again to repair it"
             self._leave_origin(Reason(Code.ORIGIN_CHANGED, message), now)
+            if self._origin_wrongs == 1:
+                # A mirror may have sent it. The next read is checked store by store, and gives the cause.
+                self.reason = None
 
     def _leave_peer(self, fault: Fault, problem: str, now: float) -> None:
         peer = self.reading

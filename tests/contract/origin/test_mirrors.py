@@ -121,7 +121,7 @@ async def test_a_mirror_that_fails_costs_no_publish_and_gets_no_record_without_b
 
 
 async def test_only_the_first_store_is_read_while_it_is_well(pair, monkeypatch):
-    monkeypatch.setattr("weightline.origin.stores.LATE_S", 60.0)
+    monkeypatch.setattr("weightline.origin.reading.LATE_S", 60.0)
     files = (await pair.save()).manifest.files
     for first, idle in (("", 1), ("second", 0)):
         before = await pair.sent()
@@ -137,7 +137,7 @@ async def test_a_slow_origin_is_left_for_the_mirror(pair):
 
 
 async def test_a_silent_origin_is_left_and_then_returned_to(pair, monkeypatch):
-    monkeypatch.setattr("weightline.origin.stores.RACE_EVERY_S", 0.0)
+    monkeypatch.setattr("weightline.origin.reading.RACE_EVERY_S", 0.0)
     files, stores = (await pair.save()).manifest.files, pair.stores(True)
     (small,) = (file for file in files if file.path == "small")
     pair.origin.set_switch(CUT_INBOUND)

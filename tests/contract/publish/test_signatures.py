@@ -11,9 +11,12 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from model_signing.hashing import Config
 from msgspec.structs import replace
 
+from tests.support.origin.audits import rot
 from tests.support.origin.stand_in import noise, write_folder
 from tests.support.publish.publishing import check, published
 from tests.support.publish.signing import new_key, sign
+from weightline.common.chunks import hash_chunks
+from weightline.origin.stores import Stores
 from weightline.publish.plan import Incomplete
 from weightline.publish.signatures import check_stored, read_key
 from weightline.publish.sources.folder import Folder
@@ -54,7 +57,7 @@ def manifest_of(entries):
 async def test_one_changed_bit_is_refused_with_a_key_and_without(origin, tmp_path, key, way):
     model = sign(write_folder(tmp_path / "m", FILES), key, WAYS[way]())
     entries = await upload(str(model), origin.writer(), signed_by=read_key(key))
-    await check_stored(origin.reader(), manifest_of(entries), read_key(key))
+    await check_stored(Stores(origin.reader()), manifest_of(entries), read_key(key))
     flip(model / "weights.dat")
     for signed_by in (read_key(key), None):
         with pytest.raises(WeightlineError, match=r"'weights.dat' has other bytes than model.sig lists"):
@@ -62,7 +65,7 @@ async def test_one_changed_bit_is_refused_with_a_key_and_without(origin, tmp_pat
     changed = await upload(str(model), origin.writer(), exclude=["model.sig"])
     mixed = [*changed, *(each for each in entries if each.path == "model.sig")]
     with pytest.raises(WeightlineError, match="has other bytes"):
-        await check_stored(origin.reader(), manifest_of(mixed), read_key(key))
+        await check_stored(Stores(origin.reader()), manifest_of(mixed), read_key(key))
 
 
 async def test_a_version_that_states_the_signed_hash_for_other_bytes_is_refused(origin, model, key):
@@ -71,20 +74,32 @@ async def test_a_version_that_states_the_signed_hash_for_other_bytes_is_refused(
     wrong = (await upload(str(model), origin.writer(), exclude=["model.sig"]))[-1]
     for lie in (replace(wrong, sha256=right[-1].sha256), replace(right[-1], digest=wrong.digest)):
         with pytest.raises(WeightlineError):
-            await check_stored(origin.reader(), manifest_of([*right[:-1], lie]), read_key(key))
+            await check_stored(Stores(origin.reader()), manifest_of([*right[:-1], lie]), read_key(key))
 
 
 async def test_the_signed_bytes_must_be_those_that_machines_would_accept(origin, model, key):
     """A store could serve one file to this check, and to machines another that has the manifest's digest."""
     *others, weights = await upload(str(model), origin.writer())
 
-    async def read(file, start, length):
+    async def read(file, start, length, at_once):
         yield Path(model, file.path).read_bytes()[start : start + length]
 
-    await check_stored(Mock(read=read), manifest_of([*others, weights]), read_key(key))
+    async def chunk_list(file):
+        return hash_chunks(Path(model, file.path).read_bytes(), file.chunk_bytes)
+
+    stores = Mock(read=read, chunk_list=chunk_list)
+    await check_stored(stores, manifest_of([*others, weights]), read_key(key))
     forged = manifest_of([*others, replace(weights, digest=others[0].digest)])
     with pytest.raises(WeightlineError, match="checksums of other bytes"):
-        await check_stored(Mock(read=read), forged, read_key(key))
+        await check_stored(stores, forged, read_key(key))
+
+
+@pytest.mark.parametrize("path", ["weights.dat", "model.sig"])
+async def test_rot_in_the_store_is_not_taken_for_a_forgery(origin, model, key, path):
+    entries = await upload(str(model), origin.writer())
+    rot(origin.holding(Path(model, path).read_bytes()))
+    with pytest.raises(WeightlineError, match="has changed at the origin"):
+        await check_stored(Stores(origin.reader()), manifest_of(entries), read_key(key))
 
 
 @pytest.mark.parametrize("curve", [ec.SECP256R1, ec.SECP384R1, ec.SECP521R1])

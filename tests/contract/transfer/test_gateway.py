@@ -12,10 +12,14 @@ from dataclasses import dataclass, field
 import pytest
 from msgspec.structs import replace
 
+from tests.support.origin.audits import rot
+from tests.support.origin.mirrored import mirror_of
+from tests.support.origin.stand_in import noise, save
 from tests.support.transfer.rig import Machine, Model, Rig, until
 from weightline.lab.weights import weights
 from weightline.net.pki.authority import Authority
 from weightline.records.crossings import Passage, Visit
+from weightline.records.mirrors import Mirror
 from weightline.records.plans import Crossing, FetchPlan, Peer, Route
 from weightline.transfer.border import relaying
 from weightline.transfer.frames import ENCODINGS, Kind
@@ -114,6 +118,22 @@ async def test_no_byte_of_a_wrong_chunk_is_passed_on(
     before, wrong, after = await asyncio.to_thread(sizes_of_answers)
     assert wrong == 0
     assert all(0 < size < 60_000 if source == "packed" else size == 65536 for size in (before, after))
+
+
+@pytest.mark.parametrize("first", ["", "mirror"])
+async def test_a_guest_is_fed_from_the_store_that_has_a_chunk_right(
+    rig: Rig, border: Border, first: str
+) -> None:
+    context, heard = border.gateway.transfers.context, []
+    async with mirror_of(rig.origin, rig.folder / "mirror") as mirror:
+        model = await rig.publish({"w": (data := noise(1_000_000))}, "rotten:1")
+        await save(mirror.writer(), "rotten:1", str(rig.folder / "rotten:1"))
+        rot((mirror if first else rig.origin).holding(data))
+        context.origin_reader.follow([Mirror("mirror", mirror.url)], first)
+        context.stores.on_lost = heard.append
+        border.passage = replace(border.passage, files=model.manifest.files, source=None)
+        await border.visitor.finish(border.fetch(model), model)
+    assert heard == [model.manifest.files[0].sha256]
 
 
 async def test_a_machine_behind_a_gateway_learns_of_its_damage(

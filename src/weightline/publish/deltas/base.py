@@ -10,6 +10,7 @@ from functools import partial
 from blake3 import blake3
 
 from weightline.common.chunks import HASH_BYTES, Buffer, digest_of, hash_chunks
+from weightline.origin.download import read_right
 from weightline.origin.layout import Claim
 from weightline.origin.stores import Stores
 from weightline.origin.tasks import SharedCalls, in_parallel
@@ -154,8 +155,9 @@ class Base:
 
         async def fetch_run(run: list[Span]) -> None:
             file, start, length = self.files[run[0].digest], run[0].offset, sum(each.length for each in run)
-            pieces = [piece async for piece in self._stores.read(file, start, length, at_once=True)]
-            data = memoryview(pieces[0] if len(pieces) == 1 else b"".join(pieces))
+            data = memoryview(
+                await read_right(self._stores, file, self._chunk_lists[file.digest], start, length)
+            )
             fetched.update((chunk, data[chunk.offset - start :][: chunk.length]) for chunk in run)
 
         for attempts_left in reversed(range(_ATTEMPTS)):

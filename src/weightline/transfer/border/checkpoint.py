@@ -23,6 +23,10 @@ class _Asked:
     answered: int = 0
 
 
+class WrongChunk(Exception):
+    """Its arguments are the file and the chunk."""
+
+
 class Checkpoint:
     """Sees one visit's requests and answers, in order. Raises ProtocolError."""
 
@@ -58,11 +62,12 @@ class Checkpoint:
         self._asked += asked
         return [each.request for each in asked]
 
-    def cleared(self, frame: Frame) -> Frame | None:
+    def cleared(self, frame: Frame, can_ask_again: bool = False) -> Frame | None:
         """What the visitor gets for the source's next frame.
 
         A wrong piece goes without its bytes. That fails the visitor's check too, so the visitor leaves this
-        source and complains to it, as it would with no gateway between them.
+        source and complains to it, as it would with no gateway between them. If the gateway can ask
+        again, a wrong chunk raises WrongChunk instead, and is still awaited.
         """
         if frame.kind == Kind.MESSAGE:
             return frame
@@ -70,16 +75,18 @@ class Checkpoint:
             raise ProtocolError("it answered more than was asked")
         asked = self._asked[0]
         file, index = self._files[asked.request.digest], asked.request.first + asked.answered
-        asked.answered += 1
-        if asked.answered == asked.request.count:
-            self._asked.popleft()
         lacks_hashes = index != CHUNK_LIST and file.digest not in self._chunk_lists
         if frame.kind == Kind.NOT_AVAILABLE or (lacks_hashes and not asked.request.blocking):
             frame = Frame(Kind.NOT_AVAILABLE, b"", frame.starved_s)
         elif lacks_hashes or not self._matches(file, index, frame.body):
+            if can_ask_again and not (lacks_hashes or index == CHUNK_LIST):
+                raise WrongChunk(file, index)
             frame = Frame(Kind.PIECE, b"", frame.starved_s)
         elif index == CHUNK_LIST:
             self._chunk_lists[file.digest] = bytes(frame.body)
+        asked.answered += 1
+        if asked.answered == asked.request.count:
+            self._asked.popleft()
         return None if asked.is_own else frame
 
     def _matches(self, file: FileEntry, index: int, body: Buffer) -> bool:

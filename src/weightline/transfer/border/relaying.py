@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from weightline.records.crossings import LOST_AT_ORIGIN, ORIGIN_UNREAD
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import Code, Reason, WeightlineError
-from weightline.transfer.border.checkpoint import Checkpoint
+from weightline.transfer.border.checkpoint import Checkpoint, WrongChunk
 from weightline.transfer.context import TransferContext
 from weightline.transfer.frames import Frame, Kind
 from weightline.transfer.stream import Stream
@@ -62,6 +62,7 @@ def relay_origin(
     outer.timeout_s = IDLE_S
     wanted: deque[tuple[FileEntry, int]] = deque()
     reads: deque[Future[bytes]] = deque()
+    repeated: Future[bytes] | None = None
     checkpoint, keepalive_at = Checkpoint(files), 0.0
     try:
         while True:
@@ -73,8 +74,14 @@ def relay_origin(
             elif not wanted and (frame := outer.receive(MAX_MESSAGE_BYTES, 0)):
                 wanted += _pieces_in(frame, files, checkpoint)
             elif wait([reads[0]], LOOK_S).done:
-                piece = Frame(Kind.PIECE, reads.popleft().result())
-                if (cleared := checkpoint.cleared(piece)) and len(cleared.body) < len(piece.body):
+                piece = Frame(Kind.PIECE, (read := reads.popleft()).result())
+                try:
+                    cleared = checkpoint.cleared(piece, can_ask_again=read is not repeated)
+                except WrongChunk as wrong:
+                    context.stores.doubt(*wrong.args)
+                    reads.appendleft(repeated := context.origin_reader.submit(_read(context, *wrong.args)))
+                    continue
+                if cleared and len(cleared.body) < len(piece.body):
                     on_failure()
                     _tell_of_failure(outer, Code.ORIGIN_CHANGED)
                 _pass_on(context, outer, cleared, None)
