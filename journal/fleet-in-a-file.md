@@ -59,5 +59,4 @@ Attachments are listed by deployment, which a list for the whole fleet would men
 | Mark each replica, and treat it as drained | 12 of 200 simulated seeds failed with "a stop made no room". A drained replica is stopped within `max_unavailable` whether or not that frees room for its replacement |
 | Mark each replica, and treat it as one of an old release (chosen) | None of 400 seeds failed |
 
-The marks are committed, so they outlast a leader. A restore may lose them, and the deployment then says `runtime_changed`
-again.
+The marks did not last, and have since been replaced: see [restart-editions.md](restart-editions.md).

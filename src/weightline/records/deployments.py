@@ -1,6 +1,7 @@
 """A number of replicas to keep running."""
 
 import hashlib
+from collections.abc import Callable
 from typing import TypeVar
 
 from msgspec import UNSET, UnsetType, field, msgpack
@@ -79,6 +80,8 @@ class Release(Data):
     """It came to serve, and was not fallen back from."""
     given: Given | None = None
     """None if it was left before this was kept."""
+    interrupted: bool = False
+    """A `rollback` ended the roll to it, which was no canary and had not halted."""
 
 
 class Desired(Data):
@@ -108,7 +111,7 @@ class Desired(Data):
     def etag(self) -> str:
         """Changes with the desired state and with nothing else, also across a deletion or a restore."""
         newer = filter(None, [self.canary, self.reload, self.standby and {"standby": self.standby}])
-        fields = [self.spec, self.replicas, self.limits, self.updated_at, *newer]
+        fields = [replace(self.spec, edition=0), self.replicas, self.limits, self.updated_at, *newer]
         return hashlib.blake2b(msgpack.encode(fields, order="sorted"), digest_size=8).hexdigest()
 
 
@@ -237,12 +240,12 @@ class Deployment(Wish, tag="deployment"):
         releases = [self.spec, *(release.spec for release in reversed(self.history))]
         if self.last_good in releases:
             del releases[releases.index(self.last_good) :]
-        return spec.whole.ranked_as(self.spec) in (*releases, self.last_good)
+        return spec.whole.as_of(self.spec) in (*releases, self.last_good)
 
     def accounts_for(self, spec: StartSpec) -> bool:
         """Whether a server of it is no sign of a lost write. One of an earlier release may still drain."""
         earlier = [release.spec for release in self.history] if self.is_vouched_for else []
-        return self.may_run(spec) or spec.whole.ranked_as(self.spec) in earlier
+        return self.may_run(spec) or spec.whole.as_of(self.spec) in earlier
 
     @property
     def target(self) -> StartSpec:
@@ -259,6 +262,15 @@ class Deployment(Wish, tag="deployment"):
         """With `spec` as the good release, on probation."""
         return replace(self, last_good=self.spec, previous=None if self.rolled_back else self.fallback)
 
+    def with_releases(self, change: Callable[[StartSpec], StartSpec]) -> "Deployment":
+        return replace(
+            self,
+            spec=change(self.spec),
+            last_good=self.last_good and change(self.last_good),
+            previous=self.previous and change(self.previous),
+            earlier=tuple(replace(each, spec=change(each.spec)) for each in self.earlier),
+        )
+
     @property
     def history(self) -> tuple[Release, ...]:
         """`earlier`, or what can be told of it from a record that 0.6.0 wrote."""
@@ -267,7 +279,9 @@ class Deployment(Wish, tag="deployment"):
 
     @property
     def previous_release(self) -> StartSpec | None:
-        """Where `rollback` goes: the latest release before `spec` that served."""
+        """Where `rollback` goes: the latest release before `spec` that served, unless it undoes another."""
+        if self.earlier and self.earlier[-1].interrupted and not (self.halted or self.canary):
+            return self.earlier[-1].spec
         served = (each.spec for each in reversed(self.earlier) if each.served and each.spec != self.spec)
         return self.fallback or next(served, None)
 

@@ -15,8 +15,8 @@ MIRRORS_LEVEL = 5
 """That of 0.9.0, which brought mirrors."""
 STANDBYS_LEVEL = 5
 """That of 0.9.0, which brought standby replicas."""
-RESTART_LEVEL = 5
-"""That of 0.9.0, which brought `scale --restart`."""
+RESTART_LEVEL = 6
+"""From it on, `scale --restart` raises the edition of a deployment's releases."""
 SOLE_GUESTS_LEVEL = 5
 """That of 0.9.0, from which a guest of one controller cannot grow."""
 SHARED_CACHES_LEVEL = 5

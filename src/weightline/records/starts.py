@@ -96,6 +96,8 @@ class StartSpec(Data):
     """How many of those are in each DRA claim, by its UID. Pods that share one are charged for it once."""
     keep_if_damaged: bool = False
     """Its server runs on if its copy is found damaged. It needs format 5."""
+    edition: int = 0
+    """Each restart of its deployment raises it, in all of the deployment's releases. It needs format 6."""
 
     @property
     def charged_gpus(self) -> int:
@@ -144,6 +146,10 @@ class StartSpec(Data):
 
     def ranked_as(self, other: "StartSpec") -> "StartSpec":
         return replace(self, priority=other.priority, preemptible=other.preemptible)
+
+    def as_of(self, other: "StartSpec") -> "StartSpec":
+        """With the other's rank and edition, which all the releases of a deployment share."""
+        return replace(self, priority=other.priority, preemptible=other.preemptible, edition=other.edition)
 
     def with_defaults(self, gpus: int | None, machines: int) -> "StartSpec":
         """A replica of one machine has no `machines` unless that overrides its version's default."""
@@ -331,7 +337,7 @@ class Start(Data, tag="start"):
     ports: dict[str, int] = {}
     """Its server's further ports. If a leader of 0.8.0 drops them, the next one has them from a report."""
     to_replace: bool = False
-    """Its deployment has been restarted, so it counts as one of an old release. It needs format 5."""
+    """How 0.9.0 recorded a restart. Nothing sets it, and only `editions.carry_over` acts on it."""
 
     @property
     def waits_from(self) -> float:

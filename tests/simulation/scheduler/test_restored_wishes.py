@@ -3,14 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.support.simulation import restores
 from tests.support.simulation.restores import Restores
 from weightline.controller.recovery import _settings_in
 from weightline.etcd.restored_deployments import late_recalls
 from weightline.policy.agent.wishes import Wishes
 from weightline.records import commands
 from weightline.records.deployments import ABSENT, DeploymentChanges
-from weightline.records.levels import STANDBYS_LEVEL
 from weightline.records.starts import StartSpec
 
 either_agents = pytest.mark.parametrize("old_agents", [False, True])
@@ -508,22 +506,31 @@ def test_a_deleted_deployment_keeps_a_drain_period_that_was_raised_since_the_bac
     assert len(fleet.servers()) == 2
 
 
-@pytest.mark.parametrize("was_upgraded", [False, True])
-def test_the_limit_of_standbys_outlasts_a_wish_from_which_the_last_release_has_dropped_it(
-    monkeypatch, was_upgraded
-):
+def test_the_limit_of_standbys_outlasts_a_wish_that_an_agent_of_0_8_0_has_left(monkeypatch):
     unheard = Wishes.unheard
     monkeypatch.setattr(Wishes, "unheard", lambda self: tuple(replace(w, standby=0) for w in unheard(self)))
-    if not was_upgraded:
-        monkeypatch.setattr(restores, "SPEC", replace(restores.SPEC, level=STANDBYS_LEVEL - 1))
     fleet = serving(1)
     fleet.change(standby=2)
     backup = fleet.back_up()
-    if not was_upgraded:
-        fleet.change(replicas=2)
     fleet.restore(backup)
     fleet.run(30)
-    assert (fleet.chat.replicas, fleet.chat.standby) == (1 if was_upgraded else 2, 2)
+    assert (fleet.chat.replicas, fleet.chat.standby) == (1, 2)
+
+
+@either_agents
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_a_restart_since_the_backup_replaces_each_server_once(old_agents, is_finished):
+    fleet = serving(4, old_agents=old_agents)
+    fleet.change(max_surge=1)
+    backup, before = fleet.back_up(), fleet.servers().keys()
+    assert fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), restart=True)) is None
+    fleet.run(60 if is_finished else 6)
+    new = fleet.servers().keys() - before
+    assert new and (len(new) == 4) == is_finished
+    fleet.restore(backup)
+    fleet.run(20)
+    fleet.change(version="a:1", replicas=4)
+    assert new <= fleet.servers().keys() - before == fleet.servers().keys()
 
 
 def restored_without_machines(fleet: Restores, backup: list) -> None:

@@ -11,7 +11,7 @@ from random import Random
 from tests.support.policy.scheduling import Fleet, manifest
 from weightline.records import commands
 from weightline.records.catalog import Change
-from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
+from weightline.records.deployments import CRASH_LOOP, Deployment, DeploymentChanges, RollLimits
 from weightline.records.machines import Duty
 from weightline.records.starts import Start, StartSpec, State
 
@@ -43,6 +43,8 @@ class JudgedFleet(Fleet):
         self._before_halt: set[str] = set()
         self.proven: list[StartSpec] = []
         """The releases of which some replica has come to run."""
+        self.rolled_back: tuple[StartSpec | None, float | None] = None, None
+        """The release that the last rollback left, unless that ended a canary or a halt, and when."""
         super().__init__(machines, gpus, racks=2, disk_bytes=100 * MB)
         self.breaks = lambda start: (
             kind_of(start.spec) == "broken" or (kind_of(start.spec) == "crashing" and self.age_s(start) > 20)
@@ -124,8 +126,7 @@ class JudgedFleet(Fleet):
 
     def _check_min_ready(self, deployment: Deployment, stopped: Start, serving: int) -> None:
         new = [start for start in self.replicas if start.spec == deployment.spec and self.serves(start)]
-        is_rolling = stopped.spec == deployment.last_good != deployment.spec
-        if is_rolling and not deployment.halted:
+        if stopped.spec != deployment.spec and not deployment.halted:
             young = sum(self.elapsed_s - self._ready_s[s.name] < self.min_ready_s - 1 for s in new)
             self.counts["awaited"] += bool(self.min_ready_s)
             assert serving - young >= deployment.replicas - deployment.limits.max_unavailable, "min ready"
@@ -141,7 +142,7 @@ class JudgedFleet(Fleet):
         ]
         if deployment.halted:
             self.counts["retries"] += 1
-            retries = [each for each in new if not (each.name in self._before_halt or each.to_replace)]
+            retries = [each for each in new if each.name not in self._before_halt]
             assert len(retries) <= 1, "more than one retry"
         elif deployment.canary:
             self.counts["canaries"] += 1
@@ -207,6 +208,7 @@ class Run:
         self.fleet = JudgedFleet(rng.randint(3, 6), rng.choice([2, 4]))
         self._slots = len(self.fleet.catalog.machines) * self.fleet.spec.gpus
         self._others: list[Start] = []
+        self._restarted: set[str] = set()
 
     def play(self) -> Counter[str]:
         fleet, rng = self.fleet, self.rng
@@ -252,8 +254,12 @@ class Run:
         self.fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), move="promote"))
 
     def _restart(self) -> None:
-        self.fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), restart=True))
-        self.fleet.counts["restarted"] += sum(start.to_replace for start in self.fleet.replicas)
+        before = {start.server_id for start in self.fleet.replicas}
+        if not self.fleet.submit(
+            commands.ChangeDeployment("chat", DeploymentChanges(), restart=True)
+        ).refusal:
+            self._restarted |= before
+            self.fleet.counts["restarted"] += len(before)
 
     def _roll_back(self) -> None:
         roll_back(self.fleet)
@@ -322,7 +328,9 @@ class Run:
             is_beside_a_dud = deployment.canary and deployment.last_good not in usable
             assert fleet.keeps_count(deployment) or is_beside_a_dud, "count"
         if usable and all(spec in usable for spec in (deployment.spec, deployment.last_good) if spec):
-            assert not any(start.to_replace for start in fleet.replicas), "the restart did not finish"
+            assert self._restarted.isdisjoint(s.server_id for s in fleet.replicas), (
+                "the restart did not finish"
+            )
         if deployment.canary and len(usable) == 2:
             moved = sum(start.spec == deployment.spec for start in fleet.running())
             assert moved == min(deployment.canary, deployment.replicas), "the canary did not settle"
@@ -343,7 +351,15 @@ def roll_back(fleet: JudgedFleet) -> None:
     if not fleet.submit(commands.ChangeDeployment("chat", DeploymentChanges(), move="rollback")).refusal:
         after = fleet.catalog.deployments["chat"]
         fleet.counts["rollbacks"] += 1
-        assert before.spec != after.spec in fleet.proven, "a rollback to a release that never served"
+        left, at = fleet.rolled_back
+        if at == before.released_at and left and not (before.halted or before.canary):
+            assert after.spec == left.as_of(after.spec), "a second rollback did not undo the first"
+        else:
+            proven = [spec.as_of(after.spec) for spec in fleet.proven]
+            assert before.spec != after.spec in proven, "a rollback to a release that never served"
+        is_looping = before.reason and before.reason.cause == CRASH_LOOP
+        is_given_up = before.canary or before.needs_operator or is_looping
+        fleet.rolled_back = None if is_given_up else before.spec, after.released_at
         assert not (after.halted or after.canary)
 
 

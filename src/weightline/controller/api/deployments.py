@@ -15,7 +15,7 @@ from weightline.policy.needs import unheard_machine
 from weightline.policy.scheduler.further_versions import notice_of_unused
 from weightline.records.commands import Asker, ChangeDeployment, DeleteDeployment, SetDeployment
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits
-from weightline.records.levels import RESTART_LEVEL, STANDBYS_LEVEL, require_format
+from weightline.records.levels import STANDBYS_LEVEL, require_format
 from weightline.records.names import check_deployment, shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.views import (
@@ -144,8 +144,7 @@ async def change_deployment(
         check_deployment(name)
     fields = asdict(body)
     del fields["key"]
-    if restart := fields.pop("restart"):
-        require_format(api.core.catalog.format, RESTART_LEVEL, "`restart`")
+    restart = fields.pop("restart")
     if isinstance(body.params, dict):
         fields["params"] = {
             param: None if value is None else str(value) for param, value in body.params.items()

@@ -331,7 +331,7 @@ class Renderer:
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
         counts = Counter(start.state for start in starts)
         serving = list(filter(self.is_confirmed, starts))
-        staying = [start for start in serving if not start.to_replace]
+        staying = [start for start in serving if not start.to_replace]  # While 0.9.0 leads.
         as_specified = [start for start in staying if start.spec == spec]
         pending = sum(not self._is_out_of_reach(deployment, start) for start in starts)
         moved = min(deployment.replicas, deployment.canary or deployment.replicas)
@@ -386,11 +386,12 @@ class Renderer:
     def releases(self, deployment: Deployment) -> Iterator[views.ReleaseView]:
         """Newest first. The replicas of a release that was set more than once count under its latest row."""
         starts = self._state.starts_of_deployment.get(deployment.name, {}).values()
-        serving = [start.spec for start in starts if self.is_confirmed(start)]
+        serving = [start.spec.as_of(deployment.spec) for start in starts if self.is_confirmed(start)]
         current = Release(deployment.spec, deployment.released_at, deployment.last_good == deployment.spec)
         previous = self._previous_release(deployment)
         for release in (current, *reversed(deployment.history)):
             spec = release.spec
+            is_previous = (release.served or release.interrupted) and spec == previous
             yield views.ReleaseView(
                 version=spec.version,
                 gpus=spec.gpus,
@@ -402,13 +403,13 @@ class Renderer:
                 served=release.served,
                 serving=serving.count(spec),
                 current=release is current,
-                previous=release.served and spec == previous,
+                previous=is_previous,
                 retired=self._is_retired(spec),
                 machines=spec.machines or 1,
                 same=spec.same,
             )
             serving = [other for other in serving if other != spec]
-            previous = None if release.served and spec == previous else previous
+            previous = None if is_previous else previous
 
     def _previous_release(self, deployment: Deployment) -> StartSpec | None:
         """A rollback to a retired one is refused. It does not go further back, which nobody would expect."""
@@ -458,6 +459,6 @@ def _together(replica: Start, by_rank: dict[int, _News]) -> _News:
 
 def _serving_version(deployment: Deployment, serving: list[Start]) -> str | None:
     good = deployment.last_good
-    if not serving or any(start.spec == good for start in serving):
+    if not serving or any(start.spec.as_of(deployment.spec) == good for start in serving):
         return good.version if good else None
     return Counter(start.spec.version for start in serving).most_common(1)[0][0]

@@ -54,7 +54,7 @@ class Lifecycle:
             }
             for wish in report.wishes:
                 if wish.name not in unadopted and wish.name in cache.state.deployments:
-                    copy_wish(cache, self._starts, wish, machine)
+                    copy_wish(cache, self._starts, wish)
         busy_gpus = _busy_gpus(holdings)
         queued, running, ready = State.QUEUED, State.RUNNING, Phase.READY
         for holding in holdings:
@@ -120,7 +120,7 @@ class Lifecycle:
                 self._starts.unassign(rival, Reason(Code.NO_CAPACITY, "an adopted server holds its GPUs"))
             deleted = tombstone_of(cache, held.deployment or "", held.deployment_id)
             if not deleted and (wish := wishes.get(held.deployment or "")):
-                copy_wish(cache, self._starts, wish, machine)
+                copy_wish(cache, self._starts, wish)
                 deleted = tombstone_of(cache, wish.name, wish.revision)
             known = None if deleted else cache.state.deployments.get(held.deployment or "")
             start = Start(

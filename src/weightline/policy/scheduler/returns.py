@@ -138,7 +138,7 @@ class Returns:
         if (deployment := self._deployment_of(held)) is None:
             return False
         versions = [state.versions.get(version_of(name)) for name in held.spec.versions]
-        has_halted = deployment.halted and held.spec.whole.ranked_as(deployment.spec) != deployment.target
+        has_halted = deployment.halted and held.spec.whole.as_of(deployment.spec) != deployment.target
         is_known = deployment.restored or (deployment.may_run(held.spec) and not has_halted)
         return is_known and all(each and not (each.purged or each.barred) for each in versions)
 

@@ -190,6 +190,34 @@ def test_a_rollback_restores_the_whole_release_but_not_the_count_and_a_second_un
         assert [start.spec for start in fleet.running()] == 3 * [expected]
 
 
+@pytest.mark.parametrize("moved", [0, 2])
+def test_a_second_rollback_undoes_one_that_came_in_the_middle_of_a_roll(moved):
+    fleet = deployed(6, 3, drain_s=0, max_surge=1)
+    roll(fleet, "a:2")
+    change(fleet, version="a:3")
+    run_until(fleet, lambda: versions(fleet).count("a:3") == moved)
+    assert move(fleet, "rollback") is None
+    fleet.run(30)
+    assert versions(fleet) == 3 * ["a:2"] and chat(fleet).previous_release.version == "a:3"
+    assert move(fleet, "rollback") is None and chat(fleet).spec.version == "a:3"
+    change(fleet, version="other:1")
+    assert chat(fleet).last_good.version == "a:2", (
+        "a halt would fall back to a release that never served alone"
+    )
+
+
+@pytest.mark.parametrize("how", ["rollback", "version"])
+def test_going_back_in_the_middle_of_a_roll_keeps_to_min_ready(how):
+    fleet = deployed(6, 3, drain_s=0, max_surge=2, min_ready_s=20)
+    change(fleet, version="a:2")
+    run_until(fleet, lambda: versions(fleet).count("a:1") == 1)
+    change(fleet, version="a:1") if how == "version" else move(fleet, how)
+    for _ in range(240):
+        fleet.run(0.25)
+        assert sum(fleet.age_s(start) >= 19 for start in fleet.running()) >= 3
+    assert versions(fleet) == 3 * ["a:1"]
+
+
 def test_a_rollback_ends_a_canary_or_a_halt_and_touches_no_good_replica():
     fleet = with_canary()
     for _ in ("canary", "halt"):

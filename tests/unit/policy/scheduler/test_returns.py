@@ -6,7 +6,7 @@ from tests.support.policy.attaching import CHAT, AttachingFleet
 from tests.support.policy.deployments import change, chat
 from tests.support.policy.scheduling import TICK_S, Fleet
 from weightline.records import commands
-from weightline.records.deployments import DeletedDeployments
+from weightline.records.deployments import DeletedDeployments, DeploymentChanges
 from weightline.records.reports import Holding, Phase
 from weightline.records.starts import Start, StartSpec, State
 
@@ -79,6 +79,17 @@ def test_a_surplus_has_its_drain(size):
     assert all(start.stop_at for start in fleet.catalog.starts.values() if start.launched_as)
     fleet.run(5)
     assert list(fleet.catalog.starts.values()) == serving
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_a_server_from_before_a_restart_is_replaced_once_it_is_adopted(size):
+    fleet, before = cut_off(size=size)
+    changes = DeploymentChanges(max_unavailable=1)
+    assert fleet.submit(commands.ChangeDeployment("chat", changes, restart=True)).refusal is None
+    heal(fleet)
+    assert adopted(fleet).keys() == {start.name for start in before}
+    fleet.run(60)
+    assert not adopted(fleet) and len(fleet.catalog.starts_of_deployment["chat"]) == 2
 
 
 def test_a_release_that_was_changed_meanwhile_rolls_within_its_limits():

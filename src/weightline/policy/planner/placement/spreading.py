@@ -75,4 +75,5 @@ class Spreading:
 
 def _release(deployment: str, spec: StartSpec, standby: bool) -> _Release:
     named = (frozenset(each.items()) for each in (spec.params, spec.labels, spec.with_versions))
-    return deployment, standby, spec.version, spec.runtime, spec.gpus, spec.machine, spec.machines, *named
+    size = spec.gpus, spec.machine, spec.machines
+    return deployment, standby, spec.version, spec.runtime, spec.edition, *size, *named

@@ -6,23 +6,21 @@ from msgspec.structs import asdict, replace
 
 from weightline.policy.scheduler import deletions
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.policy.scheduler.deployments import desired, naming, ranking
+from weightline.policy.scheduler.deployments import desired, editions, naming, ranking
 from weightline.policy.scheduler.starts import Starts
 from weightline.records.base import Stamp
 from weightline.records.deployments import Deployment, Desired, RollLimits, Wish
-from weightline.records.levels import STANDBYS_LEVEL
-from weightline.records.machines import Machine
 from weightline.records.reasons import WeightlineError
 from weightline.records.reports import Holding
 
 
-def copy_wish(cache: SchedulerCache, starts: Starts, wish: Wish, sender: Machine) -> None:
+def copy_wish(cache: SchedulerCache, starts: Starts, wish: Wish) -> None:
     """The fields that have been named since the restore stay as they are."""
     known = cache.state.deployments.get(wish.name) or _found(cache, Deployment(**asdict(wish)))
     if wish.revision <= known.copied or wish.revision[0] >= cache.generation:
         return
-    if wish.id == known.id and (sender.spec.level < STANDBYS_LEVEL or wish.revision == known.revision):
-        # An agent of 0.8.0 drops the field, also from what it leaves for its successor.
+    if wish.id == known.id and wish.revision == known.revision:
+        # What an agent of 0.8.0 has left for its successor lacks the field.
         wish = replace(wish, standby=known.standby)
     if deletions.tombstone_of(cache, wish.name, wish.revision):
         if (
@@ -99,16 +97,19 @@ def _merged(cache: SchedulerCache, starts: Starts, known: Deployment, wish: Wish
         guessed=known.guessed,
         superseded=known.superseded or not (known.adopted or known.etag == wish.etag),
     )
+    if wish.id == known.id or not known.restored:
+        # A restart may have been asked for since, and an agent of 0.9.0 drops the edition.
+        base = editions.at_least(base, known.spec.edition)
     if not known.named:
         return base
     asked = desired.changed(cache, base, naming.repeated(known, wish.spec))
     if known.count_is_floor:
         asked = replace(asked, replicas=max(asked.replicas, wish.replicas))
-    same = (each for each in (wish.spec, known.spec) if asked.spec.ranked_as(each) == each)
+    same = (each for each in (wish.spec, known.spec) if asked.spec.as_of(each) == each)
     spec = next(same, None) or starts.resolve(asked.spec)
     if _has_gone_on(known, wish, replace(asked, spec=spec)):
-        base = replace(known, id=wish.id)
-    meant = replace(asked, spec=spec.ranked_as(base.spec))
+        base = editions.at_least(replace(known, id=wish.id), wish.spec.edition)
+    meant = replace(asked, spec=spec.as_of(base.spec))
     merged = ranking.ranked_as(desired.updated(cache, base, meant), asked.spec, cache.now)
     if not merged.restored:
         ranking.rank_replicas(cache, merged)
@@ -119,6 +120,6 @@ def _has_gone_on(known: Deployment, wish: Wish, asked: Desired) -> bool:
     """Whether the roll since the restore says more than the wish of which release is good."""
     if known.restored or known.unknown_since or not {"version", naming.RELEASE} & {*known.named}:
         return False
-    if asked.spec.ranked_as(wish.spec) == wish.spec and (wish.halted or asked.canary):
+    if asked.spec.as_of(wish.spec) == wish.spec and (wish.halted or asked.canary):
         return False
-    return asked.spec.ranked_as(known.spec) == known.spec or not (asked.canary or known.halted)
+    return asked.spec.as_of(known.spec) == known.spec or not (asked.canary or known.halted)

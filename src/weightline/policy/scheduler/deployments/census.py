@@ -86,7 +86,7 @@ class Census:
             else:
                 (self.current if self._is_wanted(start) else self.old).append(start)
         placed = (start for start in self.current if start.state is not State.QUEUED)
-        found = [start.spec.ranked_as(plan.new) for start in placed] if deployment.stale else []
+        found = [start.spec.as_of(plan.new) for start in placed] if deployment.stale else []
         self._is_undecided = deployment.replicas > 0 and any(spec != found[0] for spec in found)
         if plan.is_partial and len(self.current) > plan.wanted:
             # The good release takes the surplus over, so it goes only as that comes to serve.
@@ -124,7 +124,7 @@ class Census:
 
     def _is_wanted(self, start: Start) -> bool:
         is_new = start.name == self._deployment.retry if self.plan.is_retry else start.spec == self.plan.new
-        return (is_new or self.plan.holds) and not (start.to_replace or self.is_drained(start))
+        return (is_new or self.plan.holds) and not self.is_drained(start)
 
     def may_return(self, start: Start) -> bool:
         """Whether an absent replica would be of use if its machine came back."""
@@ -151,8 +151,7 @@ class Census:
 
     def must_go(self, start: Start) -> bool:
         """Whether this old replica is to be replaced even if the new release never serves."""
-        is_good = start.spec == self.plan.good and not start.to_replace
-        return (self.plan.is_partial and not is_good) or self.is_drained(start)
+        return (self.plan.is_partial and start.spec != self.plan.good) or self.is_drained(start)
 
     def is_young(self, start: Start) -> bool:
         """Whether it is of the new release and serves, but has yet to do so for `min_ready_s`."""
@@ -185,7 +184,8 @@ class Census:
         """A canary's places whose replica a restart has yet to stop. The good release takes each first."""
         if not self.plan.is_partial or self.plan.is_retry:
             return 0
-        marked = (s for s in self.old if s.to_replace and s.spec == self.plan.new and not self.is_drained(s))
+        new = self.plan.new
+        marked = (s for s in self.old if s.spec != new == s.spec.as_of(new) and not self.is_drained(s))
         count = sum(self.condition(s) is not Condition.UNREACHABLE or self.is_awaited(s) for s in marked)
         return max(0, min(count, self.plan.wanted - len(self.current)))
 
@@ -256,6 +256,23 @@ class Census:
     def available(self) -> int:
         """How many replicas the deployment can rely on."""
         return self.proven + len(self.serving_old)
+
+    @property
+    def dependable(self) -> int:
+        """How many of those count when a serving one is to be stopped. A halted release waits for none."""
+        plan, serving = self.plan, self.serving_old if self.plan.is_partial else []
+        going = filter(self.must_go, serving)
+        if not any(not plan.is_retry or self._is_irreplaceable(s) for s in going):
+            return self.available
+        return self.available - sum(
+            self.condition(start) is not Condition.PROVEN or self._ages.served_s(start) < plan.good_ready_s
+            for start in serving
+            if not self.must_go(start)
+        )
+
+    def _is_irreplaceable(self, start: Start) -> bool:
+        """Whether it began before a restart or an edit of its runtime, so that no other would be like it."""
+        return start.spec.edition != self.plan.new.edition or start.name in self._health.outdated
 
     @property
     def just_reloaded(self) -> int:

@@ -6,7 +6,15 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from weightline.policy.scheduler import deletions
-from weightline.policy.scheduler.deployments import desired, naming, ranking, reloading, restoring, waits
+from weightline.policy.scheduler.deployments import (
+    desired,
+    editions,
+    naming,
+    ranking,
+    reloading,
+    restoring,
+    waits,
+)
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.failures import without_halt
@@ -198,6 +206,7 @@ class Deployments:
 
     def _advance(self, known: Deployment) -> None:
         name, replicas = known.name, self._cache.state.starts_of_deployment[known.name]
+        editions.carry_over(self._cache, name)
         deployment = self._without_retired_fallback(self._with_stuck(known))
         if deployment.halted and not deployment.why_halted:
             deployment = replace(deployment, why_halted=deployment.reason)  # As 0.5.0 stored it.
@@ -257,7 +266,7 @@ class Deployments:
             spec = starts.resolve(spec)
             refuse_unused(cache.state, spec, known.spec.with_versions if known else ())
         if known:
-            spec = spec.ranked_as(known.spec)
+            spec = spec.as_of(known.spec)
         if asked.standby and spec.runtime in PIN_RUNTIMES:
             message = f"the runtime `{spec.runtime}` has no server that could stand by; set `standby` to 0"
             raise WeightlineError(Code.BAD_REQUEST, message)
@@ -272,8 +281,13 @@ class Deployments:
         deployment = ranking.ranked_as(
             desired.updated(cache, known, replace(asked, spec=spec)), asked.spec, cache.now
         )
-        if known and known.spec != spec and isinstance(command, ChangeDeployment):
-            deployment = replace(deployment, rolled_back=command.move == "rollback")
+        if (
+            known
+            and known.spec != spec
+            and isinstance(command, ChangeDeployment)
+            and command.move == "rollback"
+        ):
+            deployment = desired.as_rolled_back(known, deployment)
         if moves := not known or (known.spec, known.canary) != (spec, asked.canary):
             named = (*named, naming.RELEASE)
         if deployment.restored or cache.state.deleted_deployments.restored:
@@ -293,7 +307,7 @@ class Deployments:
         if objection := self._quotas.objection(deployment := self._with_grant(deployment, known)):
             raise WeightlineError.of(objection)
         if restarts:
-            desired.restart(cache, deployment)
+            deployment = editions.restarted(cache, deployment)
         if not deployment.restored or {"priority", "preemptible"} & {*deployment.named}:
             ranking.rank_replicas(cache, deployment)
         desired.write(cache, deployment)
@@ -366,7 +380,7 @@ class Deployments:
         if not (deployment.halted and good and self._cache.retirement(good)):
             return deployment
         replicas = self._cache.state.starts_of_deployment[deployment.name].values()
-        if any(start.spec == good and start.state is not State.STOPPING for start in replicas):
+        if any(start.spec.as_of(good) == good and start.state is not State.STOPPING for start in replicas):
             return deployment
         # A canary stays one until somebody promotes it.
         return replace(without_halt(deployment), last_good=good if deployment.canary else None, reason=None)

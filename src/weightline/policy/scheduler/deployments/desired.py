@@ -16,7 +16,7 @@ from weightline.records.deployments import (
     Release,
 )
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.starts import Start, StartSpec, State
+from weightline.records.starts import StartSpec, State
 from weightline.records.teams import owner_of
 
 RELEASES_KEPT = 10
@@ -77,7 +77,7 @@ def is_present(cache: SchedulerCache, known: Deployment, spec: StartSpec) -> boo
     """Whether a spec, as it was asked for, is the release that the deployment has."""
     if saved := cache.state.versions.get(spec.version):
         spec = spec.with_defaults(saved.gpus, saved.terms.machines)
-    return spec.ranked_as(known.spec) == known.spec
+    return spec.as_of(known.spec) == known.spec
 
 
 def release_unknown(known: Deployment) -> WeightlineError:
@@ -89,7 +89,7 @@ def release_unknown(known: Deployment) -> WeightlineError:
 def check_access(cache: SchedulerCache, asker: Asker, known: Deployment | None, asked: Deployment) -> None:
     """A team's write may leave another team's version running, but never gives it a further server."""
     grows = known is None or asked.replicas > known.replicas or asked.standby > known.standby
-    moves = known is None or (known.spec.ranked_as(asked.spec), known.canary) != (asked.spec, asked.canary)
+    moves = known is None or (known.spec.as_of(asked.spec), known.canary) != (asked.spec, asked.canary)
     versions = asked.spec.versions if grows or moves else ()
     if grows or (moves and asked.canary):
         versions += asked.needed_versions
@@ -97,16 +97,6 @@ def check_access(cache: SchedulerCache, asker: Asker, known: Deployment | None, 
     if any(owner_of(version, teams) not in ("", asker.team) for version in versions):
         message = f"this would start a version that belongs to another team than {asker.team}"
         raise WeightlineError(Code.FORBIDDEN, message, "not_its_own")
-
-
-def restart(cache: SchedulerCache, deployment: Deployment) -> None:
-    """It makes no release, so `rollback` still goes where it did."""
-    if deployment.restored or deployment.unknown_since:
-        raise release_unknown(deployment)
-    refuse_if_retired(cache, deployment.target)
-    for start in cache.state.with_standbys(deployment.name):
-        if start.state is not State.STOPPING:
-            cache.write(replace(start, to_replace=True))
 
 
 def write(cache: SchedulerCache, deployment: Deployment) -> None:
@@ -139,6 +129,14 @@ def updated(cache: SchedulerCache, known: Deployment | None, asked: Desired) -> 
     if known:
         deployment = replace(deployment, shed=known.shed + max(0, known.replicas - asked.replicas))
     return deployment
+
+
+def as_rolled_back(known: Deployment, after: Deployment) -> Deployment:
+    """A canary or a failing release has been given up, but another `rollback` takes any other up again."""
+    is_given_up = known.canary or known.needs_operator or _is_looping(known)
+    *earlier, left = after.earlier
+    left = replace(left, interrupted=not (left.served or is_given_up))
+    return replace(after, rolled_back=True, earlier=(*earlier, left))
 
 
 def _emptied(cache: SchedulerCache, deployment: Deployment) -> Deployment:
@@ -184,17 +182,24 @@ def check_canary(cache: SchedulerCache, deployment: Deployment) -> None:
     refuse_if_retired(cache, good)
 
 
-def _running(cache: SchedulerCache, known: Deployment) -> list[Start]:
+def _running(cache: SchedulerCache, known: Deployment) -> list[StartSpec]:
+    """The release of each replica that runs."""
     replicas = cache.state.starts_of_deployment[known.name].values()
-    return [start for start in replicas if start.state is State.RUNNING and start.name not in known.stuck]
+    return [
+        s.spec.as_of(known.spec) for s in replicas if s.state is State.RUNNING and s.name not in known.stuck
+    ]
 
 
 def _is_rolling(cache: SchedulerCache, known: Deployment) -> bool:
-    return any(each.spec != known.spec for each in _running(cache, known))
+    return any(spec != known.spec for spec in _running(cache, known))
+
+
+def _is_looping(known: Deployment) -> bool:
+    return known.reason is not None and known.reason.cause == CRASH_LOOP
 
 
 def _good_release(cache: SchedulerCache, known: Deployment) -> StartSpec | None:
-    looping = known.reason is not None and known.reason.cause == CRASH_LOOP
+    looping = _is_looping(known)
     if (
         known.previous
         and looping
@@ -202,9 +207,10 @@ def _good_release(cache: SchedulerCache, known: Deployment) -> StartSpec | None:
         and not cache.retirement(known.previous)
     ):
         return known.previous
-    if known.rolled_back and not (known.canary or known.needs_operator or looping):
+    is_back = known.rolled_back and any(each.served and each.spec == known.spec for each in known.history)
+    if is_back and not (known.canary or known.needs_operator or looping):
         return known.spec  # The release before it has been given up, even if it still serves.
-    running = [start.spec for start in _running(cache, known)]
+    running = _running(cache, known)
     serves_alone = running and all(spec == known.spec for spec in running)
     if serves_alone and known.has_served and not (known.canary or known.halted or looping):
         return known.spec

@@ -38,7 +38,7 @@ def _of_restore(deployment: Deployment, census: Census, trouble: Reason | None) 
             "so no replica is started or replaced until its version is set again"
         )
         return Reason(Code.CONFLICT, message)
-    others = (each for each in census.current if each.spec.ranked_as(deployment.spec) != deployment.target)
+    others = (each for each in census.current if each.spec.as_of(deployment.spec) != deployment.target)
     is_rolling = census.plan.holds and not deployment.canary and any(others)
     is_from_machines = deployment.superseded and not deployment.named
     differs = is_rolling or is_from_machines or len(census.current) > deployment.replicas

@@ -12,7 +12,7 @@ from weightline.policy.scheduler.cancelling import cancel
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.census import PROVEN_AFTER_S, Census
 from weightline.policy.scheduler.deployments.context import Context
-from weightline.policy.scheduler.deployments.plan import STEADY_AFTER_S
+from weightline.policy.scheduler.deployments.plan import STEADY_AFTER_S, outlast_s
 from weightline.policy.scheduler.faulty import SERVER_FAULTS
 from weightline.records.deployments import CRASH_LOOP, KEEPS_FAILING, Deployment
 from weightline.records.reasons import Code, Reason
@@ -79,12 +79,29 @@ class Failures:
         self._displace_after_s, self._last_tried_s = DISPLACE_AFTER_S, cache.working_s
         self._good_could_not_start_s = math.inf
         self._given_up = ""
+        self._crashed_s = cache.working_s
+        self._stand_ins_lived_s: deque[float] = deque(maxlen=HALT_AFTER_FAILURES)
         self.good_failed_too = False
         """Since the last retry, and wherever the halted release has. Nothing then speaks against that."""
 
     def may_displace(self, deployment: Deployment) -> bool:
         is_overdue = self._cache.working_s - self._last_tried_s >= self._displace_after_s
         return self.good_failed_too or (is_overdue and deployment.limits.max_unavailable > 0)
+
+    def to_outlast_s(self, deployment: Deployment) -> float:
+        """How long a replica must serve before it takes an old one's place. It is 0 unless crashes repeat.
+
+        One that began no earlier than the latest to crash, and has served for so long, ends the wait for all.
+        """
+        if deployment.crashes + len(self._stand_ins_lived_s) < 2:
+            return 0.0
+        lived_s = max([deployment.lived_s or 0.0, *self._stand_ins_lived_s])
+        wait_s, oldest_s = outlast_s(lived_s), self._cache.working_s - self._crashed_s + lived_s
+        replicas = self._cache.state.starts_of_deployment[deployment.name].values()
+        has_mended = any(
+            wait_s <= self._ages.served_s(s) and self._ages.ran_s(s) <= oldest_s for s in replicas
+        )
+        return 0.0 if has_mended else wait_s
 
     def end_turn(self, deployment: Deployment) -> None:
         if self.may_displace(deployment) and not self.good_failed_too:
@@ -126,6 +143,9 @@ class Failures:
         is_steady = ran_s >= max(STEADY_AFTER_S, deployment.limits.min_ready_s or 0.0)
         if reason is None or is_steady or self._is_fault_of_machine(start, reason):
             return deployment
+        if reason.code in SERVER_FAULTS and ran_s >= PROVEN_AFTER_S:
+            self._crashed_s = now_s
+            self._stand_ins_lived_s += [ran_s] * (deployment.spec != start.spec == deployment.last_good)
         others = self._cache.state.starts_of_deployment[deployment.name]
         running = (s for s in others.values() if s.spec == start.spec and s.state is State.RUNNING)
         ages_s = {each.name: self._ages.ran_s(each) for each in running}
@@ -174,6 +194,7 @@ class Failures:
         self.of_stand_ins.reason = None
         if now_s - self.of_stand_ins.failed_s >= STEADY_AFTER_S:
             self.of_stand_ins, self.stand_ins_failed_on = BackOff(), Counter()
+            self._stand_ins_lived_s.clear()
         if deployment.halted or census.proven < plan.wanted:
             return deployment
         if not deployment.crashes or now_s - self.of_new.failed_s >= STEADY_AFTER_S:
@@ -187,7 +208,7 @@ class Failures:
     def note_served(self, deployment: Deployment, census: Census) -> Deployment:
         """The deployment with its release as the good one, if that serves alone."""
         spec, replicas = deployment.spec, (*census.current, *census.old, *census.absent)
-        is_alone = all(start.spec.ranked_as(spec) == spec for start in replicas)
+        is_alone = all(start.spec.as_of(spec) == spec for start in replicas)
         if not is_alone or deployment.canary or deployment.halted:
             return deployment
         if 2 * sum(self._ages.ran_s(start) >= STEADY_AFTER_S for start in census.current) > len(
@@ -325,7 +346,16 @@ class Failures:
         is_a_guess = deployment.stale or (deployment.restored and good != deployment.last_good)
         if is_a_guess or self._cache.retirement(good):
             return False
+        if good != deployment.last_good and self._served_before_an_edit(deployment):
+            return False
         return self._context.planner.could_ever_place(good) is None or bool(self._live(deployment, good))
+
+    def _served_before_an_edit(self, deployment: Deployment) -> bool:
+        """Whether the good release still serves from before a restart or an edit, which is then to blame."""
+        good, outdated = deployment.last_good or deployment.spec, self._context.health.outdated
+        replicas = self._cache.state.starts_of_deployment[deployment.name].values()
+        serving = (s for s in replicas if s.is_serving and s.spec.as_of(good) == good)
+        return any(start.spec != good or start.name in outdated for start in serving)
 
 
 def _gone_back(deployment: Deployment, good: StartSpec) -> Deployment:

@@ -31,6 +31,8 @@ class Plan:
     """How many of the good release's places the retry may take, if there is no room beside them."""
     holds: bool = False
     """After a restore: whatever was found running stays, and `new` is only what replaces a loss."""
+    good_ready_s: float = 0.0
+    """How long a replica of the good release must serve before a sound one is stopped for it."""
 
 
 def plan_for(deployment: Deployment, replicas: Iterable[Start], can_retry: bool, may_displace: bool) -> Plan:
@@ -45,7 +47,7 @@ def plan_for(deployment: Deployment, replicas: Iterable[Start], can_retry: bool,
         wanted = min(count, int(can_retry))
         # With no `max_unavailable` nothing is stopped for it, but it may fill a place that is vacant.
         lent = min(count, max(1, deployment.limits.max_unavailable)) if wanted and may_displace else 0
-        ready_s = max(ready_s, _outlast_s(deployment))
+        ready_s = max(ready_s, outlast_s(deployment.lived_s))
         return Plan(deployment.spec, wanted, good, count, True, True, ready_s, lent)
     wanted = min(count, deployment.canary or count)
     return Plan(deployment.spec, wanted, good, count - wanted, deployment.canary is not None, False, ready_s)
@@ -56,12 +58,12 @@ def _holding(deployment: Deployment, live: list[Start]) -> Plan:
     if good is None or good == new or deployment.halted:
         return Plan(deployment.target, count, holds=True)
     share = deployment.canary or count * deployment.has_served
-    if (lack := share - sum(each.spec.ranked_as(new) == new for each in live)) <= 0 and share < count:
+    if (lack := share - sum(each.spec.as_of(new) == new for each in live)) <= 0 and share < count:
         return Plan(good, count, holds=True)
     return Plan(new, min(count, len(live) + lack) if share < count else count, holds=True)
 
 
-def _outlast_s(deployment: Deployment) -> float:
-    """How long a retry must serve to have done better than the servers that ended."""
-    lived_s = STEADY_AFTER_S if deployment.lived_s is None else deployment.lived_s
+def outlast_s(lived_s: float | None) -> float:
+    """How long a replica must serve to have done better than the servers that ended."""
+    lived_s = STEADY_AFTER_S if lived_s is None else lived_s
     return min(OUTLAST_FACTOR * lived_s + OUTLAST_MARGIN_S, STEADY_AFTER_S)

@@ -19,14 +19,7 @@ def ranked_as(deployment: Deployment, model: StartSpec, now: float) -> Deploymen
     """Its record with those of `model` in every release."""
     if not _differs(deployment.spec, model):
         return deployment
-    return replace(
-        deployment,
-        spec=deployment.spec.ranked_as(model),
-        last_good=deployment.last_good and deployment.last_good.ranked_as(model),
-        previous=deployment.previous and deployment.previous.ranked_as(model),
-        earlier=tuple(replace(each, spec=each.spec.ranked_as(model)) for each in deployment.earlier),
-        updated_at=now,
-    )
+    return replace(deployment.with_releases(lambda spec: spec.ranked_as(model)), updated_at=now)
 
 
 def _differs(spec: StartSpec, model: StartSpec) -> bool:

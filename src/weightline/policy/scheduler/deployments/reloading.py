@@ -63,8 +63,8 @@ class Reloading:
         census, machines = self._census, self._context.cache.state.machines
         if not start.spec.reloads_to(spec):
             return False
-        if start.is_loading or start.to_replace:
-            return start.is_loading
+        if start.is_loading:
+            return True
         gave_up = start.reload and (start.reload.version, start.reload.goal) == (spec.version, Goal.GONE)
         is_ill = census.condition(start) is Condition.UNHEALTHY and not start.has_turn
         return not (gave_up or is_ill or start.spec == spec or census.is_drained(start)) and all(

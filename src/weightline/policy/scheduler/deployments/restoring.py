@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.deletions import was_deleted
-from weightline.policy.scheduler.deployments import naming, ranking
+from weightline.policy.scheduler.deployments import editions, naming, ranking
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.failures import without_halt
 from weightline.policy.scheduler.machines import is_only_enrolled, is_unheard
@@ -84,6 +84,9 @@ def confirmed(cache: SchedulerCache, deployment: Deployment) -> Deployment:
         deployment = replace(deployment, replicas=len(found), updated_at=cache.now)
     if deployment.id and was_deleted(cache, deployment.name, deployment.id):
         deployment = replace(deployment, id=cache.stamp())
+    # A restart may be among the lost writes.
+    for start in cache.state.starts_of_deployment[deployment.name].values():
+        deployment = editions.at_least(deployment, start.spec.edition)
     return replace(deployment, restored=False, adopted=False, guessed=(), stale=False)
 
 
@@ -108,7 +111,7 @@ def _found(cache: SchedulerCache, deployment: Deployment) -> list[StartSpec]:
     """The releases of the replicas that its machines have reported, other than the guesses."""
     state, guessed = cache.state, set(deployment.guessed)
     return [
-        start.spec.ranked_as(deployment.spec)
+        start.spec.as_of(deployment.spec)
         for start in state.starts_of_deployment[deployment.name].values()
         if start.state in (State.PLACED, State.RUNNING)
         and start.name not in guessed

@@ -4,7 +4,8 @@ These invariants hold after every pass, and `tests/simulation/` checks them unde
 
 1. Availability. No serving replica is stopped if that leaves fewer than `replicas - max_unavailable` serving.
    Fewer than `replicas` are left only to make room for a new one, or to drain a machine.
-   Its files must be sure to be had. In a roll or a drain it counts once it has served for `min_ready_s`.
+   Its files must be sure to be had. In a roll or a drain it counts once it has served for `min_ready_s`,
+   and while servers keep crashing, once it has outlived them. A restart and a rollback are rolls.
 2. Silence. A replica on a machine that does not answer counts as neither serving nor failed. It is stopped
    only when the count is met without it. A group also goes if that gives its replacement room.
 3. Surge. No replica is added beyond `replicas + max_surge`, leaving aside those that are silent or stuck.
@@ -134,9 +135,10 @@ class Rollout:
         plan = plan_for(
             deployment, replicas, self._bar_to_retry is None, self.failures.may_displace(deployment)
         )
-        ready_s = deployment.limits.min_ready_s or 0.0
-        if ready_s > plan.ready_s and any(s.to_replace or is_drained(self._cache.state, s) for s in replicas):
-            plan = dataclasses.replace(plan, ready_s=ready_s)
+        ready_s = max(deployment.limits.min_ready_s or 0.0, self.failures.to_outlast_s(deployment))
+        live = (start for start in replicas if start.state is not State.STOPPING)
+        if ready_s and any(start.spec != plan.new or is_drained(self._cache.state, start) for start in live):
+            plan = dataclasses.replace(plan, ready_s=max(ready_s, plan.ready_s), good_ready_s=ready_s)
         self._plan = plan
         census = self._census = Census(context, self._ages, deployment, plan)
         running_old = sum(start.state is State.RUNNING for start in (*census.old, *census.absent))
@@ -195,7 +197,7 @@ class Rollout:
         """Stops the old replicas without which the count is met, and those that will never be of use."""
         census = self._census
         count = self._deployment.replicas + census.helpers
-        if (spare := census.available - count) > 0:
+        if (spare := census.dependable - count) > 0:
             order = census.not_moving(self._outgoing.in_order(count))
             if self._deployment.reload:
                 # Beside a canary, it is the helpers that go.
@@ -290,6 +292,9 @@ class Rollout:
         worn = [name for name, count in deployment.failed_on.items() if count > 1]
         if (worn := [*worn, *deployment.unsound]) and self._presses and census.old:
             lack, budget = Lack(new, census.missing, worn), deployment.limits.max_unavailable
+            if self._plan.good is None:
+                # Nothing stands in for the replicas that it lacks, so they have used the budget up.
+                budget = max(0, budget - max(0, deployment.replicas - len(census.current) - len(census.old)))
             if self._outgoing.could_make_room(lack, min(budget, 1) if self._plan.is_retry else budget):
                 self._shunned = worn
         # A first failure costs a machine its turn only if it may count towards a halt, since it has the copy.
@@ -419,7 +424,7 @@ class Rollout:
     @property
     def _budget(self) -> int:
         """How many more serving replicas may be stopped."""
-        return self._census.available - self._deployment.replicas + self._deployment.limits.max_unavailable
+        return self._census.dependable - self._deployment.replicas + self._deployment.limits.max_unavailable
 
     @property
     def _is_within_surge(self) -> bool:

@@ -195,7 +195,7 @@ class Standbys:
         """Whether it could not be activated where it is, or would not be what is started today."""
         context, is_stuck = self._context, start.reason is not None and start.reason.cause == UNKILLABLE
         gives_way = start.yields_to or self._cache.state.winners_over(start)
-        is_outdated = start.to_replace or start.name in context.health.outdated
+        is_outdated = start.name in context.health.outdated
         return bool(is_stuck or gives_way or is_outdated) or not all(
             each
             and each.duty is Duty.ACTIVE
