@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from hashlib import md5
 from types import SimpleNamespace
 from typing import Any
 
@@ -27,17 +28,18 @@ class MemoryStore:
         if (data := self.objects.get(key)) is None:
             raise FileNotFoundError(key)
         meta, part = (
-            {"size": len(data), "e_tag": data, "last_modified": 0},
+            {"size": len(data), "e_tag": md5(data).hexdigest(), "last_modified": 0},
             data[slice(*options.get("range", [None]))],
         )
         return SimpleNamespace(meta=meta, bytes_async=lambda: asyncio.sleep(0, part))
 
-    async def put_async(self, key: str, data: bytes, mode: str = "", **_: object) -> None:
+    async def put_async(self, key: str, data: bytes, mode: str = "", **_: object) -> dict[str, str]:
         self._on_write(PROCESS.get(), key)
         await self._travel()
         if mode == "create" and key in self.objects:
             raise AlreadyExistsError(key)
         self.objects[key] = bytes(data)
+        return {"e_tag": md5(data).hexdigest()}
 
     async def delete_async(self, key: str) -> None:
         self._on_write(PROCESS.get(), key)
