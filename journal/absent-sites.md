@@ -1,5 +1,7 @@
 # An absent site blocks only what it has
 
+Release 0.9.0 worked this way. [Standing consents](standing-consents.md) have replaced it.
+
 ## The problem
 
 Every trusted site had to consent to a retirement or a purge. Among 100 sites one is always away, so `retain` purged nothing, and an operator's only way was `--force`, which protects nobody.

@@ -24,6 +24,7 @@ from tests.support.simulation.hardware import simulate_hardware
 from tests.support.simulation.in_memory import simulate_in_memory
 from tests.support.simulation.long_halts import simulate_long_halt
 from tests.support.simulation.losses import simulate_losses
+from tests.support.simulation.many_sites import simulate_many_sites
 from tests.support.simulation.memberships import simulate_memberships
 from tests.support.simulation.mirrors import simulate_mirrors
 from tests.support.simulation.names import simulate_names
@@ -74,6 +75,7 @@ def main() -> None:
         ("--retention", simulate_retention, "simulate a stream of releases under a rule of retain"),
         ("--upheavals", simulate_upheavals, "simulate a rule of retain through restores, joins and removals"),
         ("--absences", simulate_absences, "simulate purges while sites are away, and go on importing"),
+        ("--many-sites", simulate_many_sites, "simulate a rule among 100 sites, with five always away"),
         ("--teams", simulate_teams, "simulate sites that make teams, and make and revoke tokens"),
         ("--anywhere", simulate_anywhere, "simulate starts that any site may run, with a lying guest"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),

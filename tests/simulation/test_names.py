@@ -14,7 +14,9 @@ async def blindly(self, claim):
     return claim
 make_known = SharedNames.make_known
 SharedNames.prepare = lambda self, command: make_known(self, _versions_in(command))
-Origin.claim = SharedNames.make_known = blindly
+from weightline.sites.quorum import Quorum
+Origin.claim = SharedNames.make_known = Quorum.agree_on = blindly
+SharedNames.is_taken_by_another = lambda *_: False
 from tests.support.simulation import names
 names.SharedNames.show = names.SharedNames.publish
 """,
@@ -25,9 +27,11 @@ from tests.support.simulation import names
 names.SharedNames.scale = names.SharedNames.start
 """,
     "a version in use is purged": """
-from weightline.sites import consent
-require = consent._require_all
-consent._require_all = lambda failures, outcome: "purged" in outcome or require(failures, outcome)
+from weightline.sites.consent import Consents
+give = Consents._give
+async def carelessly(self, consent):
+    return consent.purge or await give(self, consent)
+Consents._give = carelessly
 """,
     "a retired version starts": """
 from weightline.sites.names import SharedNames
@@ -47,22 +51,15 @@ version_lists.may_hold = lambda *_: True
 
 
 def test_the_sites_keep_one_set_of_names_through_every_fault():
-    counts, failures = run("--names", "--seeds", SEEDS)
-    assert "failures" not in counts, failures
-    assert all(
-        counts[each] for each in ("cut", "one-way cut", "power cut", "restore", "join", "removal", "lie")
-    )
-    assert all(
-        counts[each]
-        for each in (
-            "being_retired",
-            "version_in_use",
-            "import_failed",
-            "mended claims",
-            "lost registers",
-            "relied on another site",
-        )
-    )
+    """Every seed must pass. It takes more if the first do not meet each case."""
+    unmet = {"cut", "one-way cut", "power cut", "restore", "join", "removal", "lie", "being_retired"}
+    unmet |= {"version_in_use", "import_failed", "mended claims", "lost registers", "relied on another site"}
+    for first in range(0, 3 * SEEDS, SEEDS):
+        counts, failures = run("--names", "--first", first, "--seeds", SEEDS)
+        assert "failures" not in counts, failures
+        if not (unmet := {each for each in unmet if not counts.get(each)}):
+            return
+    pytest.fail(f"no seed met {unmet}")
 
 
 def test_a_name_keeps_its_bytes_if_the_origin_is_set_back_during_a_cut():

@@ -11,6 +11,7 @@ TESTS = REPOSITORY / "tests"
 LONGEST = [
     TESTS / name
     for name in (
+        "simulation/test_many_sites.py",
         "system/catalog/test_commands.py",
         "simulation/scheduler/test_room_oracle.py",
         "simulation/test_teams.py",

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from weightline.common.config import ControllerConfig
-from weightline.controller.absentees import Absentees
+from weightline.controller import purging
 from weightline.controller.backups import Backups
 from weightline.controller.clock import STARVED_STRETCH, TICK_S, TOLERANCE_S
 from weightline.controller.departures import Departures
@@ -16,12 +16,12 @@ from weightline.controller.election import Election
 from weightline.controller.expiry import Expiry
 from weightline.controller.health import Health
 from weightline.controller.hearing import Hearing
-from weightline.controller.imports import Imports
 from weightline.controller.leader.audit import Audit
 from weightline.controller.leader.leadership import Leadership
 from weightline.controller.leader.scrub import Scrub
 from weightline.controller.leader.upkeep import Upkeep
 from weightline.controller.lost_names import LostNames
+from weightline.controller.markers import Markers
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import (
     AgentNews,
@@ -40,6 +40,7 @@ from weightline.controller.origin_survey import OriginSurvey
 from weightline.controller.origin_tokens import OriginTokens
 from weightline.controller.pass_holders import keep_suspending_lost_holders
 from weightline.controller.promotion import Promotion
+from weightline.controller.proposals import Proposals
 from weightline.controller.recovery import Recovery
 from weightline.controller.retaining import Retainer
 from weightline.controller.sessions import agents
@@ -203,7 +204,7 @@ class Core:
             self.ask,
             self.stores,
             lambda hashes, files: self.shared_files.uses_of(hashes, files),
-            lambda version: self.consents.repeat_purge(version),
+            lambda version: self.proposals.repeat_purge(version),
         )
         self._other_versions = self._holders.other_versions
         self.shared_files: SharedFiles = SharedFiles(sites, self._holders, self.stores)
@@ -231,19 +232,23 @@ class Core:
         self.store_risks = StoreRisks(self, self.mirrors)
 
     def _build_retention(self) -> None:
-        self.imports = Imports(self)
-        self.names.imports, self.recovery.hear_missed_rulings = self.imports, self.imports.precede_recovery
-        self.absentees = Absentees(self, self.imports)
-        self.retainer = Retainer(self, self.absentees)
-        self.consents: Consents = Consents(
+        self._markers = Markers(self)
+        self.proposals: Proposals = Proposals(self)
+        self.retainer = Retainer(self)
+        self._consents = Consents(
             self.sites,
             self.recovery.secure,
             self.await_fleet,
             self.recovery.saver_ids,
             self.retainer.hear_gate,
-            self.imports.borrowers,
-            self.absentees.excuse,
+            lambda version: self.origin.note_saved(version, self.catalog.cluster),
         )
+        self.names.before_use = self._before_use
+        self.recovery.hear_missed_rulings = self._markers.precede_recovery
+
+    async def _before_use(self, versions: list[str]) -> None:
+        await self._consents.ask_back(versions)
+        await self._markers.free(versions)
 
     @property
     def origin(self) -> Origin:
@@ -291,8 +296,9 @@ class Core:
             tasks.create_task(self._feeding.run())
             tasks.create_task(self.names.quorum.run())
             tasks.create_task(self.names.keep_importing_adopted())
-            tasks.create_task(self.imports.run())
-            tasks.create_task(self.imports.keep_pulsing())
+            tasks.create_task(self._markers.run())
+            tasks.create_task(self._consents.run())
+            tasks.create_task(purging.keep_asking(self))
             tasks.create_task(self.retainer.run(self._leads))
             for work in (self.sites.run, self.names.run, self.names.registrar.run, self._hearsay.run):
                 tasks.create_task(work())
@@ -358,7 +364,7 @@ class Core:
                 "over a third of the fleet is silent, so the fault may be the controllers': machines are "
                 f"declared dead only after {self.config.dead_after_s * SUSPICION_PATIENCE:g} s"
             )
-        notices += self.sites.notices() + self._hearsay.notices()
+        notices += self.sites.notices() + self._hearsay.notices() + self.proposals.notices()
         notices += self._hearing.notices() + self.telemetry.notices(self.monotonic())
         return notices + self._leadership.scheduler.notices(self.now())
 
@@ -480,7 +486,6 @@ class Core:
         self.sites.catalog_changed(others)
         self._hearsay.catalog_changed(others)
         self.names.quorum.catalog_changed(others)
-        self.imports.catalog_changed(others)
         self.mirrors.catalog_changed(others)
         self.store_risks.catalog_changed(others)
         self.upkeep.catalog_changed(others)

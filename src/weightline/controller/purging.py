@@ -1,10 +1,12 @@
 """Retiring and purging a version, in every site, and deleting its files unless a cluster still has it."""
 
-from collections.abc import Callable, Collection, Mapping, Sequence
-from contextlib import AbstractAsyncContextManager, nullcontext, suppress
+import asyncio
+import logging
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext
 from functools import partial
 from itertools import compress
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -14,31 +16,51 @@ from weightline.controller.leader.upkeep import Upkeep
 from weightline.controller.mirrors import Mirrors
 from weightline.controller.other_fleets import other_fleets
 from weightline.controller.promotion import Promotion
+from weightline.controller.proposals import MOST_AT_ONCE, Proposals
+from weightline.controller.recovery import savers_of
 from weightline.controller.sessions.shared_files import SharedFiles
 from weightline.etcd.lasting import Lasting
 from weightline.origin import neighbours
 from weightline.origin.tasks import in_parallel
 from weightline.policy.needs import refuse_new_purge
 from weightline.policy.scheduler.versions import require_retired
+from weightline.policy.sites.consents import awaited, member_of
+from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import unknown_version
-from weightline.records.commands import PurgeVersion, RetireVersion
+from weightline.records.commands import LetStand, NoteCleared, Propose, PurgeVersion, RetireVersion
 from weightline.records.deltas import all_stored
+from weightline.records.levels import CONSENTS_LEVEL, require_format
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.retention import Retention
+from weightline.records.sites import Site
 from weightline.records.versions import Version
 from weightline.records.views import Purged
-from weightline.sites.consent import Consents
+from weightline.sites.peers import listed
 
+ASK_EVERY_S = 1.0
+RETRY_S = 10.0
+CALLERS_TURN_S = 6.0
+"""A proposal is left to its call for this long, so that the call can say what was freed."""
 _MEMBERSHIP_UNKNOWN = "neither the origin nor another site can say that this one is still in the fleet"
 Final = Callable[[], AbstractAsyncContextManager[None]]
 """Surrounds the checks that come before a call's command, so that no late copy of a refused call lands."""
+
+log = logging.getLogger(__name__)
+
+
+class Consenting(NamedTuple):
+    """The sites whose notes at the origin no longer keep a version's files."""
+
+    clusters: frozenset[str] = frozenset()
+    """The ids of those that have just heard of the purge."""
+    absent: frozenset[str] = frozenset()
+    """The names and tenures of the rest."""
 
 
 class Purger(Basics, Protocol):
     """What deleting takes. It is needed only once the controller runs."""
 
-    consents: Consents
+    proposals: Proposals
     shared_files: SharedFiles
     mirrors: Mirrors
     upkeep: Upkeep
@@ -46,12 +68,7 @@ class Purger(Basics, Protocol):
 
 
 async def retire(
-    core: Purger,
-    name: str,
-    force: bool,
-    key: str | None = None,
-    final: Final = nullcontext,
-    rule: Retention | None = None,
+    core: Purger, name: str, force: bool, key: str | None = None, final: Final = nullcontext
 ) -> tuple[str, ...]:
     """Returns the sites that have yet to hear of it. There are none unless it is forced."""
     await core.barrier()
@@ -61,45 +78,35 @@ async def retire(
         await core.submit(RetireVersion(name, force))
         message = f"{name} is retired only here, since {_MEMBERSHIP_UNKNOWN}; retry to retire it in all sites"
         raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "not_yet_lasting")
-    command = RetireVersion(name, force, core.names.are_shared, rule)
-    if not command.everywhere:
-        await core.submit(command, key)
+    if not core.names.are_shared:
+        await core.submit(RetireVersion(name, force), key)
         await core.recovery.secure()
         return ()
     if force:
-        await core.submit(command, key)
-        return await core.consents.announce(name)
-    async with core.consents.retiring(name, rule) as collect_consents:
-        async with final():
-            _saved(core, name)
-            await collect_consents()
-        await core.submit(command, key)
-    return ()
+        await core.submit(RetireVersion(name, force, everywhere=True), key)
+    else:
+        await _propose(core, name, False, key, final)
+    told = await core.proposals.announce([name])
+    unbound = told.unbound | (set() if core.catalog.state.rulings[name].consented else told.unheard)
+    if unbound and not force:
+        message = (
+            f"{name} is retired here, but not yet in {listed(unbound)}, where it will be once that is "
+            "reached and no deployment needs it; retry to learn when"
+        )
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "site_unreachable")
+    return tuple(sorted(unbound))
 
 
 async def purge(
     core: Purger, name: str, force: bool, key: str | None = None, final: Final = nullcontext
 ) -> Purged:
-    consenting, unheard = await withdraw(core, name, force, key, final)
-    return replace(await _clear(core, [_saved(core, name)], force, consenting), unheard=unheard)
-
-
-async def withdraw(
-    core: Purger,
-    name: str,
-    force: bool,
-    key: str | None = None,
-    final: Final = nullcontext,
-    unattended: bool = False,
-) -> tuple[set[str], tuple[str, ...]]:
-    """All of a purge but the deletion. Gives the clusters that consented, and the sites yet to hear."""
     core.recovery.refuse_in_drill("purge a version")
     await core.barrier()
     core.names.refuse_in_guest("purge a version")
     await core.names.make_known([name])
     if force and not await core.survey.hear_of_removal():
         raise WeightlineError(Code.ORIGIN_UNAVAILABLE, f"{name} was not purged, since {_MEMBERSHIP_UNKNOWN}")
-    state, everywhere, consenting = core.catalog.state, core.names.are_shared, set[str]()
+    state, everywhere = core.catalog.state, core.names.are_shared
     if name in state.versions and state.versions[name].retired:
         async with final():
             refuse_new_purge(state, name)
@@ -108,24 +115,95 @@ async def withdraw(
             require_retired(_saved(core, name))
             if not (name in state.rulings and state.rulings[name].binding):
                 await retire(core, name, force=False)
-            is_repeat = name in state.rulings and state.rulings[name].purged and not unattended
-            with suppress(*[WeightlineError] * is_repeat):
-                consenting = await core.consents.to_purge(name, by_rule=unattended)
-    await core.submit(PurgeVersion(name, everywhere, force and everywhere, unattended), key)
+        await _propose(core, name, True, key, final)
+    else:
+        await core.submit(PurgeVersion(name, everywhere, force and everywhere), key)
     if not _saved(core, name).purged:
         raise WeightlineError(Code.CONFLICT, f"{name} was published again meanwhile")
-    return consenting, await core.consents.announce(name) if everywhere else ()
+    purged = await clear(core, [name], force)
+    is_gone = purged.spared_for and await core.origin.is_purged(name)
+    return replace(purged, spared_for=()) if is_gone else purged
 
 
-async def clear(core: Purger, withdrawn: Sequence[Version]) -> None:
-    """Finishes their purges together."""
-    # Any gives the clusters' ids. Not always the first, since a site that has gone away may have had that.
-    name = core.sites.home.rng.choice(withdrawn).name
-    consenting = await core.consents.to_purge(name) if core.names.are_shared else ()
-    await _clear(core, withdrawn, False, consenting)
+async def _propose(core: Purger, name: str, purging: bool, key: str | None, final: Final) -> None:
+    """Returns once it is ruled for all sites. A refusal has ended the proposal, and no other error has."""
+    state, failures = core.catalog.state, dict[str, WeightlineError]()
+    done = "purged" if purging else "retired"
+
+    def is_ruled() -> bool:
+        ruling, proposal = state.rulings.get(name), state.proposals.get(name)
+        if ruling and (ruling.purged if purging else ruling.binding):
+            return True
+        if proposal and proposal.is_open and proposal.purge == purging and (purging or not proposal.rule):
+            return False
+        why = proposal.refusal.message if proposal and proposal.refusal else "a site has refused"
+        raise WeightlineError(Code.CONFLICT, f"{name} was not {done}: {why}", "version_in_use")
+
+    async with final():
+        _saved(core, name)
+        require_format(core.catalog.format, CONSENTS_LEVEL, "the consent of other sites")
+        await core.submit(Propose(name, purging), key and f"{key}/propose", unless_used=key)
+        failures = await core.proposals.advance([name], core.sites.others())
+        is_ruled()
+    await core.submit(LetStand(name, purging), key)
+    if not is_ruled():
+        sites = awaited(state.sites, state.proposals[name]) or set(core.sites.others())
+        why = next((f" ({failures[site]})" for site in sorted(sites) if site in failures), "")
+        message = (
+            f"{name} is not {done} yet, for lack of the consent of {listed(sites)}{why}. The request stands, "
+            "and takes effect by itself unless a site needs the version; --force overrules any site"
+        )
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "site_unreachable")
 
 
-async def _clear(core: Purger, purged: Sequence[Version], force: bool, consenting: Collection[str]) -> Purged:
+async def keep_asking(core: Purger) -> None:
+    """Finishes the calls that had to wait for a site. A rule of `retain` sees to its own proposals."""
+    state = core.catalog.state
+    while True:
+        await asyncio.sleep(ASK_EVERY_S)
+        due = [
+            each.name
+            for each in state.proposals.values()
+            if not (each.rule or each.refusal) and abs(core.now() - each.at) > CALLERS_TURN_S
+        ]
+        if not (due and core.sites.home.leads and core.names.are_shared) or core.catalog.recovering:
+            continue
+        try:
+            await core.proposals.advance(due, core.proposals.present())
+            if carried := [
+                name for name in due if name in state.proposals and state.proposals[name].is_carried
+            ]:
+                await clear(core, carried)
+            if retired := [name for name in due if name not in state.proposals and name in state.rulings]:
+                await core.proposals.announce([name for name in retired if name not in carried])
+        except Exception as error:  # Nothing that the origin answers may stop the controller.
+            log.warning("cannot finish a retirement or a purge yet: %s", error)
+            await asyncio.sleep(RETRY_S)
+
+
+async def clear(core: Purger, names: Sequence[str], force: bool = False) -> Purged:
+    """Finishes the purges of these versions together. The result is the first one's."""
+    state, consenting, unheard = core.catalog.state, Consenting(), set[str]()
+    if core.names.are_shared:
+        agreed = frozenset.intersection(
+            *(p.agreed if p else frozenset() for p in map(state.proposals.get, names))
+        )
+        told = await core.proposals.announce(names)
+        members = {name: site for name, site in core.sites.others().items() if member_of(site) in agreed}
+        heard = (told.bound[name] for name, site in members.items() if name in told.bound and not site.guest)
+        consenting = Consenting(
+            frozenset[str]().union(*(each.clusters for each in heard)),
+            frozenset(member_of(site) for name, site in members.items() if name in told.unheard),
+        )
+        unheard = told.unheard | told.unbound
+    purged = await _clear(core, [_saved(core, name) for name in names], force, consenting)
+    uncleared = [name for name in names if state.versions[name].uncleared]
+    for first in range(0, len(uncleared), MOST_AT_ONCE):
+        await core.submit(NoteCleared(tuple(uncleared[first : first + MOST_AT_ONCE])))
+    return replace(purged, unheard=tuple(sorted(unheard)))
+
+
+async def _clear(core: Purger, purged: Sequence[Version], force: bool, consenting: Consenting) -> Purged:
     known, whole = core.catalog.state.current, [await with_files(core.catalog, each) for each in purged]
     first, *more = manifests = [all_stored(each.manifest, each.delta) for each in whole]
     hashes = {hash(file.sha256) for manifest in manifests for file in manifest.files}
@@ -157,7 +235,7 @@ async def delete_files(
     manifest: Manifest,
     others: list[Manifest],
     force: bool,
-    consenting: Collection[str] = (),
+    consenting: Consenting = Consenting(),  # noqa: B008
     *more: Manifest,
 ) -> Purged:
     """For versions that the catalog shows as purged, and with the `others` that it has. Safe to repeat.
@@ -178,18 +256,19 @@ async def delete_files(
 
 
 async def _other_users(
-    core: Purger, versions: list[str], force: bool, consenting: Collection[str]
+    core: Purger, versions: list[str], force: bool, consenting: Consenting
 ) -> dict[str, tuple[str, ...]]:
     """Force overrules all but a fleet from which this site was removed."""
     if ((me := core.sites.me) is None and force) or not versions:
         return dict.fromkeys(versions, ())
     told = await neighbours.read(core.origin.bucket)
     revived, facts = told[neighbours.OUTLIVED], core.recovery.facts
-    own = core.recovery.saver_ids().union(consenting)
-    own -= {cluster for cluster, heirs in revived.items() if heirs & own}
+    own = _unrevived(core.recovery.saver_ids() | consenting.clusters, revived)
     taken_over = facts.predecessors.union(told[neighbours.TAKEN_OVER]) - {facts.cluster}
     savers = dict(zip(versions, await in_parallel(core.origin.savers_of, versions), strict=True))
     lists = await core.recovery.lists_at_origin(but=own - taken_over)
+    absent = (each for each in lists.values() if me and _member_by(each, me) in consenting.absent)
+    own = _unrevived(own.union(*map(savers_of, absent)), revived)
     # Before 0.8.0, which brought `has_noted_all` too, a cluster that came back to work did not say so.
     mute = {name for name in lists.keys() & (taken_over | _lost(lists, {})) if not lists[name].has_noted_all}
     own, revived = own - mute, {name: set[str]() for name in mute} | revived
@@ -208,6 +287,23 @@ async def _other_users(
         return tuple(sorted(users.union(() if force else noted)))
 
     return dict(zip(versions, await in_parallel(users_beside, versions), strict=True))
+
+
+def _unrevived(clusters: set[str], revived: Mapping[str, set[str]]) -> set[str]:
+    return clusters - {cluster for cluster, heirs in revived.items() if heirs & clusters}
+
+
+def _member_by(facts: Lasting, me: Site) -> str:
+    """Empty unless that cluster takes itself and this one for members of one fleet, as when it consented."""
+    site, ours = own_site(facts.sites), facts.sites.get(me.name)
+    if (
+        not (site and ours)
+        or site.removed
+        or ours.removed
+        or (site.fleet, ours.tenure) != (me.fleet, me.tenure)
+    ):
+        return ""
+    return member_of(site)
 
 
 def users_of(

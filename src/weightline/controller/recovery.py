@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from weightline.catalog import operations
 from weightline.catalog.catalog import Catalog
 from weightline.common.config import ControllerConfig
-from weightline.common.waiting import within
+from weightline.common.waiting import time_left, within
 from weightline.controller.beacon import Beacon
 from weightline.controller.chores import Chore
 from weightline.controller.lasting_lists import LastingLists
@@ -245,7 +245,7 @@ class Recovery:
         It raises unless the facts are at the origin, where the loss of every controller's disk spares them.
         """
         with suppress(TimeoutError):
-            async with asyncio.timeout(_SECURE_S):
+            async with asyncio.timeout(time_left(_SECURE_S)):
                 await self._saving.turn()
                 for earlier in range(_SECURE_TRIES):
                     await asyncio.sleep(earlier * RETRY_S)
@@ -590,6 +590,7 @@ class Recovery:
                 revoked=it.revoked,
                 lapsed=it.lapsed,
                 revoked_tokens=it.revoked_tokens,
+                consents=it.consents,
             )
         )
 
@@ -794,6 +795,9 @@ def _commands_for(facts: Lasting, state: CatalogState, generation: int) -> Itera
     if membership.changes_for(state.sites, facts.sites):
         void = state.rulings.keys() - in_force if membership.has_moved(state.sites, facts.sites) else ()
         yield commands.MergeSites(tuple(facts.sites.values()), void=tuple(sorted(void)))
+    consents = tuple(filter(state.new_consent, facts.consents.values()))
+    for first in range(0, len(consents), MOST_RULINGS):
+        yield commands.HearRulings((), consents=consents[first : first + MOST_RULINGS])
     for name in sorted(facts.retired & state.versions.keys()):
         if not state.versions[name].retired:
             yield commands.RetireVersion(name, force=True)

@@ -5,12 +5,13 @@ import logging
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from weightline.common.waiting import within
 from weightline.controller import purging
-from weightline.controller.absentees import Absentees
+from weightline.controller.proposals import MOST_AT_ONCE
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
 from weightline.origin.tasks import in_parallel
@@ -23,12 +24,17 @@ from weightline.policy.retention import (
     tags_in,
     with_doubt_of_order,
 )
+from weightline.policy.scheduler.proposals import setting_of
+from weightline.policy.sites.consents import awaited
 from weightline.policy.sites.places import is_guest
-from weightline.policy.sites.upheavals import Account, informed
+from weightline.policy.sites.quorum import bench_of, is_majority, seat_of
+from weightline.policy.sites.upheavals import Account, informed, joins_and_removals, restores
 from weightline.records.catalog import STILL_RECOVERING
-from weightline.records.commands import DescribeNodes, NoteCleared
+from weightline.records.commands import DescribeNodes, NoteCleared, Propose, PurgeVersion, RetireVersion
+from weightline.records.consents import Proposal
+from weightline.records.levels import CONSENTS_LEVEL
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.retention import Retention, RetentionView
+from weightline.records.retention import Retention, RetentionView, Upheaval
 from weightline.records.versions import Version
 from weightline.sites import Call
 from weightline.sites.peers import ask_each, listed, nearest_trusted
@@ -38,7 +44,6 @@ LOOK_EVERY_S = 2.0
 REST = (9.0, 600.0)
 """A purge may list the origin. So a rest of so many times its length follows, up to so many seconds."""
 RECHECK_S = 3600.0
-MOST_AT_ONCE = 64
 RULES_A_LOOK = 100
 """They share one turn of questions. Many more would keep the leader from its commits."""
 ANSWER_S = 3.0
@@ -51,15 +56,34 @@ TAGS = Call("tags_and_needs", list[str], list[Tag])
 log = logging.getLogger(__name__)
 
 
+@dataclass
+class _Heard:
+    """What the sites last said about one rule's name. All of many sites are never there at once."""
+
+    tags: dict[str, list[Tag]] = field(default_factory=dict)
+    news: list[Upheaval] = field(default_factory=list)
+    accounts: dict[str, Account] = field(default_factory=dict)
+    """Those that were given since the rule has been unaware of just that news."""
+
+
+class _Look(NamedTuple):
+    rule: Retention
+    """As it is once it has heard of every upheaval."""
+    view: RetentionView
+    among: list[str] | None
+    """The sites that may be asked to consent, since the view has their word. None if nothing may go yet."""
+
+
 class Retainer:
     """The leader takes a turn now and then. Any controller may take one at any time, and stop anywhere."""
 
-    def __init__(self, core: purging.Purger, absentees: Absentees) -> None:
-        self._core, self._absentees = core, absentees
+    def __init__(self, core: purging.Purger) -> None:
+        self._core = core
         self._state = core.catalog.state
         self._turn = asyncio.Lock()
         self._rechecked: object = None
         self._claimed_at: dict[str, float] = {}
+        self._heard: dict[str, _Heard] = {}
         core.sites.serve(TAGS, lambda _, names: self._own_tags(names))
 
     async def run(self, leads: Callable[[], bool]) -> None:
@@ -70,8 +94,10 @@ class Retainer:
             began, rest_s = core.monotonic(), 0.0
             if self._state.retention and leads() and not core.recovery.is_drill:
                 try:
-                    crowded = list(filter(self._to_look_at, self._own_rules()))
-                    if any(view.purged for view in await self.apply(crowded)):
+                    names = {rule.name for rule in self._own_rules() if self._to_look_at(rule)}
+                    names.update(p.rule.name for p in self._state.proposals.values() if p.rule and p.is_open)
+                    rules = [rule for rule in self._state.retention.values() if rule.name in names]
+                    if any(view.purged for view in await self.apply(rules)):
                         # One slow turn may have met an outage or a backlog.
                         took_s.append(core.monotonic() - began)
                         rest_s = min(times * min(took_s), longest_s)
@@ -83,28 +109,100 @@ class Retainer:
     async def apply(self, rules: Sequence[Retention]) -> list[RetentionView]:
         """All that these rules let go shares one purge at the origin."""
         async with self._turn:
+            looks = await self._look(rules)
+            problems = [await self._follow(each) for each in looks]
+            await self._clear()
             views = []
-            for rule, view in await self._look(rules):
-                for first in range(0, 0 if view.problem else len(view.due), MOST_AT_ONCE):
-                    some = view.due[first : first + MOST_AT_ONCE]
-                    problems = await asyncio.gather(*(self._withdraw(name, rule) for name in some))
-                    view = replace(view, problem=next(filter(None, problems), view.problem))
+            for (rule, view, _), problem in zip(looks, problems, strict=True):
                 gone = dict.fromkeys(filter(self._is_purged, view.due))
-                views.append(replace(view, purged=(*gone,), due=tuple(n for n in view.due if n not in gone)))
-            ruled = (name for model in self._state.retention for name in self._state.tags.get(model, ()))
-            if uncleared := [
-                each for each in map(self._state.versions.get, ruled) if each and each.uncleared
-            ]:
-                if agreed := [each for each in uncleared if self._is_purged(each.name)]:
-                    await purging.clear(self._core, agreed)
-                for first in range(0, len(uncleared), MOST_AT_ONCE):
-                    names = (each.name for each in uncleared[first : first + MOST_AT_ONCE])
-                    await self._core.submit(NoteCleared(tuple(names)))
+                due = tuple(name for name in view.due if name not in gone)
+                problem = problem or (view.problem if due or not gone else None) or self._wait_of(rule)
+                views.append(replace(view, purged=(*gone,), due=due, problem=problem))
             return views
 
     async def look(self, rules: Sequence[Retention], as_new: bool = False) -> list[RetentionView]:
         """`as_new` says what they would do if they were set now."""
-        return [view for _, view in await self._look(rules, as_new)]
+        return [each.view for each in await self._look(rules, as_new)]
+
+    async def _follow(self, look: _Look) -> str | None:
+        """Gives the problem, if there is one."""
+        (rule, view, among), due = look, set(look.view.due)
+        stale = [p for p in self._proposals_of(rule) if p.name not in due or p.rule != setting_of(rule)]
+        await self._core.proposals.end(stale, "its rule keeps it now")
+        return None if among is None else await self.let_go(view.due, rule, among)
+
+    async def let_go(self, names: Sequence[str], rule: Retention, among: list[str]) -> str | None:
+        """Purges those to which all sites have consented, but for their files. Gives any problem."""
+        problems = await in_parallel(lambda name: self._withdraw(name, rule), names, MOST_AT_ONCE)
+        standing = {each.name for each in self._proposals_of(rule)}
+        await self._core.proposals.advance(filter(standing.__contains__, names), among, rule)
+        refused = (p for p in map(self._state.proposals.get, names) if p and p.refusal and p.name in standing)
+        problems += [
+            f"{each.name} was not retired: {each.refusal.message}" for each in refused if each.refusal
+        ]
+        return next(filter(None, problems), None)
+
+    async def _withdraw(self, name: str, rule: Retention) -> str | None:
+        core, known = self._core, self._state.proposals.get(name)
+        if known and not known.refusal:
+            return None
+        try:
+            await self.hear_gate(name)
+            await core.names.make_known([name])
+            if core.names.are_shared:
+                await core.submit(Propose(name, rule=rule))
+            else:
+                await core.submit(RetireVersion(name, rule=rule))
+                await core.recovery.secure()
+                await core.submit(PurgeVersion(name, unattended=True))
+        except WeightlineError as error:
+            return None if error.reason.code is Code.UNKNOWN_VERSION else str(error)
+        return None
+
+    async def _clear(self) -> None:
+        """Deletes the files of what rules have purged, also in a turn that was interrupted."""
+        core, state = self._core, self._state
+        uncleared = [
+            (name, rule)
+            for rule in state.retention.values()
+            for name in state.tags.get(rule.name, ())
+            if name in state.versions and state.versions[name].uncleared and name not in state.proposals
+        ]
+        if core.names.are_shared:
+            for name, rule in uncleared:
+                await (self._purge_again(name, rule) if self._is_purged(name) else self._forget(name))
+            ruled = [each.name for each in state.proposals.values() if each.rule and each.purge]
+            await core.proposals.advance(ruled, core.proposals.present())
+            names = [each.name for each in state.proposals.values() if each.rule and each.is_carried]
+        else:
+            names = [name for name, _ in uncleared]
+        if names:
+            await purging.clear(core, names)
+            log.info("purged by rules of `retain`", extra={"versions": names})
+
+    async def _forget(self, name: str) -> None:
+        await self._core.submit(NoteCleared((name,)))
+
+    async def _purge_again(self, name: str, rule: Retention) -> None:
+        core = self._core
+        with suppress(WeightlineError):
+            await core.names.make_known([name])
+            if not core.names.are_shared:
+                await core.submit(PurgeVersion(name, unattended=True))
+            elif core.catalog.format >= CONSENTS_LEVEL:
+                await core.submit(Propose(name, True, rule))
+
+    def _proposals_of(self, rule: Retention) -> list[Proposal]:
+        """Those that wait for consents to a retirement."""
+        found = map(self._state.proposals.get, self._state.tags.get(rule.name, ()))
+        return [each for each in found if each and each.rule and each.is_open and not each.purge]
+
+    def _wait_of(self, rule: Retention) -> str | None:
+        found = map(self._state.proposals.get, self._state.tags.get(rule.name, ()))
+        sites = set[str]().union(
+            *(awaited(self._state.sites, each) for each in found if each and each.is_open)
+        )
+        return _waiting_for(sites) if sites else None
 
     async def hear_gate(self, version: str) -> None:
         """Returns once the gate controller has said anew which versions Pods name, if any may name this."""
@@ -126,21 +224,16 @@ class Retainer:
                 await core.submit(DescribeNodes({}, question=core.sites.home.rng.randbytes(8).hex()))
             await asyncio.sleep(GATE_POLL_S)
 
-    async def _look(
-        self, rules: Sequence[Retention], as_new: bool = False
-    ) -> list[tuple[Retention, RetentionView]]:
-        """Gives each rule as it is once it has heard of every upheaval."""
+    async def _look(self, rules: Sequence[Retention], as_new: bool = False) -> list[_Look]:
         looks = []
         for first in range(0, len(rules), RULES_A_LOOK):
             looks += await self._look_at_some(rules[first : first + RULES_A_LOOK], as_new)
         return looks
 
-    async def _look_at_some(
-        self, rules: Sequence[Retention], as_new: bool
-    ) -> list[tuple[Retention, RetentionView]]:
+    async def _look_at_some(self, rules: Sequence[Retention], as_new: bool) -> list[_Look]:
         sites, peers = self._core.sites, nearest_trusted(self._core.sites)
         crowded = {rule.name: names for rule in rules if (names := self._to_look_at(rule))}
-        by_rule = defaultdict[str, dict[str, list[Tag]]](dict)
+        by_rule = defaultdict[str, defaultdict[str, list[Tag]]](lambda: defaultdict(list))
         answers: dict[str, list[Tag]] = {}
         accounts: dict[str, Account] = {}
         if names := [name for some in crowded.values() for name in some]:
@@ -150,41 +243,19 @@ class Retainer:
             )
             for site, tags in [("", await self._own_tags(names)), *sorted(answers.items())]:
                 for tag in tags:
-                    by_rule[tag.name.rpartition(":")[0]].setdefault(site, []).append(tag)
-        problem = None
-        if crowded and (silent := {*peers} - (answers.keys() & accounts.keys())):
-            problem = await self._add_absent(
-                silent, [each for each in rules if each.name in crowded], by_rule
-            )
-        looks = await asyncio.gather(
-            *(self._view(each, by_rule[each.name], accounts, as_new) for each in rules)
-        )
+                    by_rule[tag.name.rpartition(":")[0]][site].append(tag)
+        present = sorted(answers.keys() & accounts.keys())
+
+        async def look_at(rule: Retention) -> _Look:
+            if rule.name in crowded:
+                return await self._view(rule, by_rule[rule.name], accounts, present, as_new)
+            self._heard.pop(rule.name, None)
+            return _Look(rule, RetentionView(rule.name, rule.last, rule.used_within_s or None), [])
+
+        looks = await asyncio.gather(*map(look_at, rules))
         if not as_new:
-            await self._core.survey.record([rule for rule, _ in looks])
-        return [
-            (rule, replace(view, problem=problem) if rule.name in crowded else view) for rule, view in looks
-        ]
-
-    async def _add_absent(
-        self, silent: set[str], rules: list[Retention], by_rule: dict[str, dict[str, list[Tag]]]
-    ) -> str | None:
-        """Adds what the stores say of those sites. Gives the problem if they cannot."""
-
-        async def add(rule: Retention) -> None:
-            by_site = by_rule[rule.name]
-            due = [name for name, reason in judge(rule, by_site).items() if not reason]
-            dated = {tag.name for tags in by_site.values() for tag in tags if tag.age}
-            undated = [name for name in self._to_look_at(rule) if name not in dated]
-            by_site |= await self._absentees.tags(silent, rule, due, undated)
-
-        problem = f"nothing goes until {listed(silent)} can be asked"
-        if any(map(self._core.sites.is_reachable, silent)):
-            return problem
-        try:
-            await within(in_parallel(add, rules), ANSWER_S)
-        except (WeightlineError, TimeoutError) as error:
-            return f"{problem}, since {str(error) or 'a store does not answer'}"
-        return None
+            await self._core.survey.record([each.rule for each in looks])
+        return looks
 
     async def _recheck(self, rules: list[Retention]) -> None:
         """Finds the purges that never ended at the origin, and whose mark a restore of some site has lost."""
@@ -193,14 +264,13 @@ class Retainer:
             occasion := (core.catalog.generation, rules, core.monotonic() // RECHECK_S)
         ):
             return
-        if not core.catalog.recovering and all(map(core.sites.is_reachable, nearest_trusted(core.sites))):
-            purged = [
-                name for rule in rules for name in state.tags.get(rule.name, ()) if self._is_purged(name)
-            ]
+        if not core.catalog.recovering:
+            tags = {name: rule for rule in rules for name in state.tags.get(rule.name, ())}
+            purged = [name for name in tags if self._is_purged(name)]
             keys = await core.origin.objects_of([*map(layout.hashed, purged)])
             for name in (name for name in purged if layout.version_key(name) in keys):
                 if layout.purging_key(name) in keys or layout.purged_key(name) not in keys:
-                    await purging.withdraw(core, name, False, unattended=True)
+                    await self._purge_again(name, tags[name])
             self._rechecked = occasion
 
     def _is_purged(self, name: str) -> bool:
@@ -213,7 +283,7 @@ class Retainer:
         """Its tags that are not purged, if there are more than it keeps in any case."""
         state = self._state
         names = [name for name in state.tags.get(rule.name, ()) if not self._is_purged(name)]
-        return names if len(names) > rule.last and not is_guest(state.sites) else []
+        return names if len(names) > rule.last > 0 and not is_guest(state.sites) else []
 
     def _own_rules(self) -> list[Retention]:
         """A rule whose site has left, or is away, falls to the first of the others."""
@@ -223,27 +293,65 @@ class Retainer:
         return [r for r in rules if (r.site if r.site in (own, *others) else first) == own]
 
     async def _view(
-        self, rule: Retention, by_site: dict[str, list[Tag]], accounts: dict[str, Account], as_new: bool
-    ) -> tuple[Retention, RetentionView]:
+        self,
+        rule: Retention,
+        fresh: dict[str, list[Tag]],
+        accounts: dict[str, Account],
+        present: list[str],
+        as_new: bool,
+    ) -> _Look:
+        """A site that is away counts with its last word, which can only keep a tag."""
+        heard, trusted = self._heard.setdefault(rule.name, _Heard()), nearest_trusted(self._core.sites)
+        names = set(self._to_look_at(rule))
+        earlier = {site: [t for t in heard.tags.get(site, ()) if t.name in names] for site in trusted}
+        heard.tags = by_site = {"": fresh[""]} | dict(sorted(earlier.items())) | fresh
         older = judge(rule, by_site)
         tags = (tag for some in by_site.values() for tag in some)
         admitted = {tag.name: tag.guests for tag in tags if tag.guests and older.get(tag.name) == ""}
         needed, of_guests = await self._ask_guests(rule, admitted)
-        if by_site and not as_new:
-            rule = informed(rule, self._state.sites, accounts | of_guests)
+        if not as_new:
+            rule = self._informed(rule, heard, accounts | of_guests)
         older = judge(rule, by_site) | needed
-        return rule, RetentionView(
-            rule.name,
-            rule.last,
-            rule.used_within_s or None,
-            due=tuple(name for name, reason in older.items() if not reason),
-            spared={name: reason for name, reason in older.items() if reason},
-        )
+        due = tuple(name for name, reason in older.items() if not reason)
+        guests = {n for name in due for n in admitted.get(name, ()) if n in self._core.sites.others()}
+        among = [*present, *of_guests]
+        absent = {*trusted, *guests}.difference(among)
+        obstacle = self._obstacle(heard, present, absent)
+        problem = obstacle or self._wait_of(rule) or (_waiting_for(absent) if due and absent else None)
+        spared = {name: reason for name, reason in older.items() if reason}
+        view = RetentionView(rule.name, rule.last, rule.used_within_s or None, (), due, spared, problem)
+        return _Look(rule, view, None if obstacle else among)
+
+    def _informed(self, rule: Retention, heard: _Heard, accounts: dict[str, Account]) -> Retention:
+        """Each site must say which tags there are after an upheaval, but not all in one look."""
+        sites = self._state.sites
+        rule = informed(rule, sites, accounts)
+        news = rule.unaware_of([*joins_and_removals(sites), *restores(sites, heard.accounts | accounts)])
+        heard.accounts = heard.accounts | accounts if news and news == heard.news else accounts
+        rule = informed(rule, sites, heard.accounts)
+        heard.news = rule.unaware_of(news)
+        return rule
+
+    def _obstacle(self, heard: _Heard, present: list[str], absent: set[str]) -> str | None:
+        """Why the rule may ask for no consent yet."""
+        core, sites = self._core, self._state.sites
+        if not core.names.are_shared:
+            return None
+        if core.catalog.format < CONSENTS_LEVEL:
+            return "nothing goes until every controller of this site has been upgraded"
+        seats = [seat_of(site) for name, site in sites.items() if site.own or name in present]
+        if not is_majority(bench_of(sites), seats):  # The others may be keeping their rules very well.
+            return f"nothing goes until {listed(absent)} can be asked"
+        if heard.news:
+            unheard = {*nearest_trusted(core.sites)} - heard.accounts.keys()
+            until = f"{listed(unheard)} can be asked" if unheard else "every site has recovered"
+            return f"after a {heard.news[0].kind}, nothing goes until {until}"
+        return None
 
     async def _ask_guests(
         self, rule: Retention, admitted: dict[str, tuple[str, ...]]
     ) -> tuple[dict[str, str], dict[str, Account]]:
-        """Why they keep any of these, and their accounts. A guest can only keep a version that admits it."""
+        """Why they keep any of these, and the accounts of those that answer."""
         sites, reasons, accounts = self._core.sites, dict[str, str](), dict[str, Account]()
 
         async def ask(guest: str) -> None:
@@ -251,14 +359,12 @@ class Retainer:
             account, (answers, _) = await asyncio.gather(
                 self._core.survey.ask_guests([guest]), ask_each(sites, [guest], TAGS, names, ANSWER_S / 2)
             )
-            accounts.update(account)
+            accounts.update(account if answers else {})
             for tag in answers.get(guest, ()):
                 if tag.name in names and reason_to_keep(replace(rule, upheavals=()), tag):
                     reasons[tag.name] = f"the guest {guest} needs it"
-            if not (answers and account):
-                reasons.update(dict.fromkeys(names, f"the guest {guest} cannot be asked"))
 
-        guests = {name for name, site in sites.others().items() if site.guest}
+        guests = {name for name, site in sites.others().items() if site.guest and sites.is_reachable(name)}
         await asyncio.gather(*map(ask, sorted(set[str]().union(*admitted.values()) & guests)))
         return reasons, accounts
 
@@ -287,13 +393,6 @@ class Retainer:
             claim = await self._core.origin.bucket.head(layout.version_key(version.name))
             self._claimed_at[version.name] = claim["last_modified"].timestamp()
 
-    async def _withdraw(self, name: str, rule: Retention) -> str | None:
-        """Gives the problem, if there is one."""
-        try:
-            await self.hear_gate(name)
-            await purging.retire(self._core, name, False, rule=rule)
-            await purging.withdraw(self._core, name, False, unattended=True)
-        except WeightlineError as error:
-            return None if error.reason.code is Code.UNKNOWN_VERSION else str(error)
-        log.info("purged %s by its rule of `retain`", name)
-        return None
+
+def _waiting_for(sites: set[str]) -> str:
+    return f"the tags that are due go once {listed(sites)} can be asked"

@@ -21,6 +21,7 @@ from weightline.common.files import write_secret
 from weightline.policy.sites import membership
 from weightline.records.anywhere import Dealings
 from weightline.records.base import Data, Stamp
+from weightline.records.consents import Consent
 from weightline.records.deployments import Deployment
 from weightline.records.imports import ImportRound
 from weightline.records.machines import Enrolment
@@ -126,7 +127,7 @@ def release_digest(deployment: Deployment | None) -> str:
 
 _Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting, Detached, Cordon, float)
 _Item = TypeVar("_Item")
-_Merging = TypeVar("_Merging", Ruling, Retention, Team, NamedToken, Mirror)
+_Merging = TypeVar("_Merging", Consent, Ruling, Retention, Team, NamedToken, Mirror)
 
 
 class Lasting(Data):
@@ -168,7 +169,9 @@ class Lasting(Data):
     has_noted_all: bool = False
     """The origin has a claim or a note for each of its versions. Release 0.6.0 left no notes."""
     import_round: int = 0
-    """A catalog of an earlier round may have marks that have ended since."""
+    """The last round of usage markers under release 0.9.0."""
+    consents: dict[str, Consent] = {}
+    """The standing ones, until their versions have binding rulings."""
     lapsed: frozenset[str] = frozenset()
     """Revoked credentials whose certificates have expired. Only an older backup still has a record of one."""
 
@@ -210,6 +213,7 @@ class Lasting(Data):
         stale = _pairs_of(self.revoked, newer.lapsed) | _pairs_of(newer.revoked, self.lapsed)
         enrolled, kept = self.enrolled | newer.enrolled, _latest(self.kept, newer.kept)
         findings = _latest(self.findings, newer.findings)
+        rulings = _joined(self.rulings_among(newer.sites), newer.rulings_among(self.sites))
         return Lasting(
             cluster=newer.cluster or self.cluster,
             retired=retired,
@@ -241,7 +245,12 @@ class Lasting(Data):
             claimants=self.claimants | newer.claimants,
             seals=self.seals | newer.seals,
             sites=membership.merged(self.sites, newer.sites) if newer.sites else self.sites,
-            rulings=_joined(self.rulings_among(newer.sites), newer.rulings_among(self.sites)),
+            rulings=rulings,
+            consents={
+                name: each
+                for name, each in _joined(self.consents, newer.consents).items()
+                if not (each.version in rulings and rulings[each.version].binding)
+            },
             retention=_joined(self.retention, newer.retention),
             teams=_joined(self.teams, newer.teams),
             mirrors=_joined(self.mirrors, newer.mirrors),
@@ -332,6 +341,7 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
     kept: dict[str, Kept] = {}
     places: dict[str, float] = {}
     rulings: dict[str, Ruling] = {}
+    consents: dict[str, Consent] = {}
     retention: dict[str, Retention] = {}
     teams: dict[str, Team] = {}
     mirrors: dict[str, Mirror] = {}
@@ -351,6 +361,8 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
             kept[record.name] = request
         elif type(record) is Ruling:
             rulings[record.name] = record
+        elif type(record) is Consent and record.asker:
+            consents[record.name] = record
         elif type(record) is Retention:
             retention[record.name] = record
         elif type(record) is Mirror:
@@ -379,6 +391,7 @@ def facts_in(cluster: str, records: Iterable[object]) -> Lasting:
         places=places,
         released=frozenset(released),
         rulings=rulings,
+        consents=consents,
         retention=retention,
         teams=teams,
         mirrors=mirrors,

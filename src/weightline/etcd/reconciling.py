@@ -15,6 +15,7 @@ from weightline.policy.sites.quorum import scopes_of
 from weightline.policy.state import CatalogState
 from weightline.records.attachments import Attachment, Binding
 from weightline.records.catalog import Change, Deletion
+from weightline.records.consents import Proposal
 from weightline.records.imports import ImportRound
 from weightline.records.machines import Duty, Enrolment, Errands, Inventory, Machine
 from weightline.records.reasons import Code, Reason
@@ -60,7 +61,9 @@ def reconcile(
     yield from membership.changes_for(state.sites, facts.sites)
     standing = with_revocations(facts.standing, state.tokens, scopes_of(state.sites) + scopes_of(facts.sites))
     yield from filter(None, map(state.news_in, standing))
-    if is_drill(facts.cluster):  # It can mark nothing, and no other site waits for it.
+    yield from filter(None, map(state.new_consent, facts.consents.values()))
+    yield from (Deletion(Proposal, name) for name in state.proposals)
+    if is_drill(facts.cluster):  # It can withdraw no markers, and no other site waits for it.
         yield from (Deletion(ImportRound, name) for name in state.import_rounds)
     # A lost write may have used one up.
     yield from (Deletion(Invitation, name) for name in state.invitations)
@@ -104,7 +107,8 @@ def reconcile(
         # Its machine may have got copies since, and any list that it sends is newer.
         yield Deletion(Inventory, name) if name in forgotten else replace(inventory, sequence=0, partial=True)
     # Other sites may have retired, without this one, the versions whose marks it has ended since.
-    is_behind = facts.import_round > max((each.number for each in state.import_rounds.values()), default=0)
+    rounds = (each.number for each in state.import_rounds.values())
+    is_behind = facts.import_round > max(rounds, default=facts.import_round)
     awaits_facts = may_lack_facts or is_behind or state.deleted_deployments.awaits_facts
     yield from (
         Deletion(Errands, name) for name in state.errands if name in forgotten or lost_keys is not None

@@ -19,7 +19,7 @@
     fleets/ID/guests/   each guest's lists of what a restore must not undo
     fleets/ID/receipts/ each guest's list of trusted sites, as it has signed it
     fleets/ID/names/    the register of that fleet's versions, which shows that a name is free
-    imports/...         the versions that each site may be using, as origin/imports.py says
+    imports/...         left by release 0.9.0, as origin/markers.py says
     mirrors/ID/...      in a mirror, that cluster has added it
     promoted/ID/...     that mirror, which is this store, has been made the origin; see marks.py
     device              at the own origin, no object, but the name of the disk that it serves

@@ -1,4 +1,4 @@
-"""What needs a version in this site. `retire`, `purge` and `retain` all go by this."""
+"""What needs a version in this site. `retire`, `purge`, `retain` and every consent go by this."""
 
 from collections.abc import Container, Iterable, Iterator
 from enum import Enum, auto
@@ -10,6 +10,7 @@ from weightline.records.attachments import Attachment, Binding, Stage
 from weightline.records.backups import OwnBackups
 from weightline.records.catalog import LiveRecord
 from weightline.records.changes import LoggedChange
+from weightline.records.consents import Consent, Proposal
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
@@ -21,7 +22,7 @@ from weightline.records.names import version_of
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import LastUse, Retention
-from weightline.records.rulings import Consent, Ruling, Taken
+from weightline.records.rulings import Ruling, Taken
 from weightline.records.sites import Invitation, Site, Standing
 from weightline.records.starts import Start, State
 from weightline.records.teams import NamedToken, Team
@@ -37,6 +38,7 @@ class Use(Enum):
     STAND_IN = auto()
     """What replaces a deployment's losses until its roll has ended, or what it runs after a restore."""
     WAY_BACK = auto()
+    SHARED_CACHE = auto()
     DEPLOYMENT_ATTACHMENT = auto()
     START_ATTACHMENT = auto()
     START = auto()
@@ -62,6 +64,7 @@ _REASONS = {
     Use.HALTED_RELEASE: "the deployment {} names it",
     Use.STAND_IN: "the deployment {} would go back to it",
     Use.WAY_BACK: "the deployment {} would go back to it",
+    Use.SHARED_CACHE: "it is the shared cache of the deployment {}",
     Use.DEPLOYMENT_ATTACHMENT: "it is attached to {}",
     Use.START_ATTACHMENT: "it is attached to {}",
     Use.START: "a start has it",
@@ -77,8 +80,8 @@ _REASONS = {
 
 _NamedAfterVersions = Version | LastUse
 _OfMachines = Machine | Inventory | Errands | Enrolment | Lease | Custody | Demand | PodAccess | PodGroup
-_OfSites = Ruling | Taken | Retention | Consent | Site | Invitation | Standing | Split | Dealings
 _OfStores = Mirror | Bid | Stored | ScrubPlace | OwnBackups | ImportRound | ImportMark | ImportTrace
+_OfSites = Ruling | Taken | Retention | Consent | Proposal | Site | Invitation | Standing | Split | Dealings
 _Needless = _OfMachines | _OfSites | _OfStores | DeletedDeployments | Team | NamedToken | LoggedChange
 """A new kind of record fails the check of types until it is listed here or read in `_needs_of`."""
 
@@ -184,6 +187,8 @@ def _needs_of(state: CatalogState, record: LiveRecord) -> Iterator[tuple[Iterabl
                 yield replica.spec.versions, Use.STAND_IN, record.name
         for spec in filter(None, (record.previous, record.previous_release)):
             yield spec.versions, Use.WAY_BACK, record.name
+        if record.shared_cache:
+            yield [record.shared_cache.version], Use.SHARED_CACHE, record.name
     elif isinstance(record, Attachment):
         use = Use.START_ATTACHMENT if record.target.is_start else Use.DEPLOYMENT_ATTACHMENT
         yield [record.version], use, str(record.target)

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from weightline.policy.imports import is_unmarked
+from weightline.policy.markers import is_unmarked
 from weightline.policy.state import CatalogState
 from weightline.records.commands import ShareCache
 from weightline.records.deployments import Deployment
@@ -32,8 +32,9 @@ def cache_for(state: CatalogState, start: Start) -> SharedCache | None:
 
 def _objection(state: CatalogState, deployment: str, cache: SharedCache) -> str | None:
     saved = state.versions.get(cache.version)
-    if saved is None or saved.retired or saved.barred or is_unmarked(state, saved.name):
-        return "it is retired, or this site may not hold it"
+    is_given_up = cache.version in state.consents_by_version or is_unmarked(state, cache.version)
+    if saved is None or saved.retired or saved.barred or is_given_up:
+        return "it is retired or about to be, or this site may not hold it"
     if owner_of(cache.version, state.teams) != owner_of(deployment, state.teams):
         return "a cache is code that servers run, so it must be of the deployment's own team"
     return None

@@ -12,6 +12,7 @@ from weightline.records.attachments import Attachment, Binding, Target
 from weightline.records.backups import OwnBackups
 from weightline.records.catalog import Change, Deletion, LiveRecord
 from weightline.records.changes import LoggedChange
+from weightline.records.consents import Consent, Proposal
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
@@ -25,14 +26,14 @@ from weightline.records.names import delta_name, is_delta, model_of, target_of, 
 from weightline.records.parts import copy_names, part_manifests, part_names, part_record
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.retention import LastUse, Retention
-from weightline.records.rulings import Consent, Fact, Ruling, Taken
+from weightline.records.rulings import Fact, Ruling, Taken
 from weightline.records.sites import Invitation, Site, Standing
 from weightline.records.starts import Start
 from weightline.records.teams import NamedToken, Team
 from weightline.records.versions import Version
 
 Key = TypeVar("Key")
-Filed = TypeVar("Filed", Attachment, Binding, Deployment)
+Filed = TypeVar("Filed", Attachment, Binding, Consent, Deployment)
 Transition = tuple[LiveRecord | None, LiveRecord | None]
 """A record before and after a change."""
 
@@ -110,6 +111,9 @@ class CatalogState:
         self.retention: dict[str, Retention] = {}
         self.last_uses: dict[str, LastUse] = {}
         self.consents: dict[str, Consent] = {}
+        self.consents_by_version: dict[str, dict[str, Consent]] = {}
+        """Without those that have ended, and with no empty entries."""
+        self.proposals: dict[str, Proposal] = {}
         self.leases: dict[str, Lease] = {}
         self.attachments: dict[str, Attachment] = {}
         self.bindings: dict[str, Binding] = {}
@@ -149,6 +153,7 @@ class CatalogState:
             Retention: self.retention,
             LastUse: self.last_uses,
             Consent: self.consents,
+            Proposal: self.proposals,
             Lease: self.leases,
             Attachment: self.attachments,
             Binding: self.bindings,
@@ -230,6 +235,11 @@ class CatalogState:
         """What the record becomes by it, unless that is what it is already."""
         known = self.tables[type(fact)].get(fact.name)
         return merged if fact != known and (merged := fact.merged(known)) != known else None
+
+    def new_consent(self, consent: Consent) -> Consent | None:
+        """The same for a consent. A binding ruling replaces them all."""
+        known, ruling = self.consents.get(consent.name), self.rulings.get(consent.version)
+        return None if consent.merged(known) == known or (ruling and ruling.binding) else consent
 
     def holdable(self, name: str) -> Version | None:
         """The record of a version, of a part of one, of a `Share` of several parts, or of their deltas."""
@@ -430,6 +440,8 @@ class CatalogState:
             self._index_remote(old, new)
         elif table is self.attachments:
             _file(self.attachments_of, lambda each: [each.target], old, new)
+        elif table is self.consents:
+            _file(self.consents_by_version, lambda each: [] if each.ended else [each.version], old, new)
         elif table is self.bindings:
             self._index_binding(old, new)
         elif table is self.leases:

@@ -5,6 +5,7 @@ from weightline.records.attachments import Attachment, Binding
 from weightline.records.backups import OwnBackups
 from weightline.records.base import Data
 from weightline.records.changes import LoggedChange
+from weightline.records.consents import Consent, Proposal
 from weightline.records.custody import Custody
 from weightline.records.demand import Demand
 from weightline.records.deployments import DeletedDeployments, Deployment
@@ -16,7 +17,7 @@ from weightline.records.mirrors import Bid, Mirror, ScrubPlace, Stored
 from weightline.records.pods import PodAccess, PodGroup, PodNeeds
 from weightline.records.reasons import Code, Reason
 from weightline.records.retention import LastUse, Retention
-from weightline.records.rulings import Consent, Ruling, Taken
+from weightline.records.rulings import Ruling, Taken
 from weightline.records.sites import Invitation, Site, Standing
 from weightline.records.starts import EndedStart, Request, Start
 from weightline.records.teams import NamedToken, Team
@@ -79,6 +80,7 @@ LiveRecord = (
     | Retention
     | LastUse
     | Consent
+    | Proposal
     | Site
     | Invitation
     | Standing

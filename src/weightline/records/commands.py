@@ -8,10 +8,10 @@ from weightline.records.anywhere import Dealings, Offer, Split
 from weightline.records.attachments import Target
 from weightline.records.backups import OwnBackups
 from weightline.records.base import Data, Stamp
+from weightline.records.consents import Consent
 from weightline.records.deadlines import Deadline
 from weightline.records.deltas import Delta
 from weightline.records.deployments import Deployment, DeploymentChanges, RollLimits, Wish
-from weightline.records.imports import ImportRound
 from weightline.records.machines import Duty, MachineSpec, Node
 from weightline.records.manifests import Manifest
 from weightline.records.mirrors import Bid, Mirror, ScrubPlace, Stored
@@ -102,14 +102,41 @@ class PurgeVersion(Data, tag=True):
     """No caller will try again, so the version is `uncleared` until `NoteCleared`."""
 
 
+class Propose(Data, tag=True):
+    """Opens a `Proposal`, unless one stands. It is refused if the version is needed here."""
+
+    version: str
+    purge: bool = False
+    rule: Retention | None = None
+
+
+class Tally(Data, tag=True):
+    """Notes what sites have said to a proposal, and carries it once all have consented."""
+
+    version: str
+    number: Stamp
+    agreed: frozenset[str] = frozenset()
+    briefly: frozenset[str] = frozenset()
+    """Those whose consents lapse, and so count only now."""
+    refusal: Reason | None = None
+
+
+class LetStand(Data, tag=True):
+    """Changes nothing. It uses up the key of a call whose proposal no site has refused, and logs the call."""
+
+    version: str
+    purge: bool = False
+
+
 class GiveConsent(Data, tag=True):
     """To retiring a version, or with `purge` to purging it. It is refused if the version is needed here."""
 
     version: str
     motion: str
-    """Names this try."""
+    """Names the try for which a brief consent is given."""
     purge: bool = False
     rule: Retention | None = None
+    standing: Consent | None = None
 
 
 class HearRulings(Data, tag=True):
@@ -117,6 +144,8 @@ class HearRulings(Data, tag=True):
     motion: str = ""
     """The try that has ended, with these rulings or without any."""
     facts: tuple[Fact, ...] = ()
+    consents: tuple[Consent, ...] = ()
+    """Those that have ended, that a restore has lost, or that a new site inherits."""
 
 
 class SetRetention(Data, tag=True):
@@ -156,33 +185,28 @@ class NoteCleared(Data, tag=True):
 
 
 class MarkImport(Data, tag=True):
-    """A store or another site has this site's mark. Or this site lends its own to `borrower`."""
+    """A leader of release 0.9.0 lets the site use the version, unless another round has begun."""
 
     version: str
     round: int
-    """That of the site which is to use the version. Its own mark is void if another has begun since."""
     borrower: str = ""
+    is_withdrawn: bool = False
+    """No store shows the round as whole any more, so a leader of this release ends it."""
 
 
 class EndMarks(Data, tag=True):
-    """Ends those of these versions that nothing here needs, holds or has borrowed."""
-
-    versions: tuple[str, ...]
-    rounds: dict[str, int]
-    """Each borrower's latest whole round, which has what it borrowed in earlier ones."""
+    """This and the next two come only from a controller of 0.9.0 that has just lost the lead."""
 
 
 class BeginRound(Data, tag=True):
-    round: ImportRound
+    pass
 
 
 class NotePulse(Data, tag=True):
-    store: str
-    key: str
+    pass
 
 
 AboutImports = MarkImport | EndMarks | BeginRound | NotePulse
-"""They need format 5."""
 
 
 class RecordDamage(Data, tag=True):
@@ -522,6 +546,9 @@ Command = (
     | WarmVersion
     | RetireVersion
     | PurgeVersion
+    | Propose
+    | Tally
+    | LetStand
     | GiveConsent
     | HearRulings
     | SetRetention

@@ -9,6 +9,8 @@ from weightline.records.reasons import Code, WeightlineError
 
 LEVEL = 6
 """That of this release. Compare with the level that brought a feature, and never with this one."""
+CONSENTS_LEVEL = 6
+"""From this one, a site's consent to a retirement stands until it hears the outcome."""
 VOTED_PROMOTIONS_LEVEL = 6
 """That of 0.10.0, from which the sites vote on a promotion."""
 MIRRORS_LEVEL = 5
@@ -23,8 +25,6 @@ SHARED_CACHES_LEVEL = 5
 """That of 0.9.0, which brought `share-cache`."""
 INDEX_LEVEL = 5
 """That of 0.9.0, from which the origin has each hold listed by file, and each version by cluster."""
-IMPORTS_LEVEL = 5
-"""That of 0.9.0, from which a site marks the versions that it imports."""
 GPU_CORDONS_LEVEL = 5
 """That of 0.9.0, which brought `cordon --gpu`."""
 ERRANDS_LEVEL = 5

@@ -32,6 +32,8 @@ class Ruling(Data, tag="ruling"):
     """Those that may hear of it."""
     by_rule: bool = False
     """A rule of `retain` has let it go, so its purge is due even if that rule has changed since."""
+    consented: bool = False
+    """Every site has given a standing consent, so none starts the version even before it hears of this."""
 
     def merged(self, other: "Ruling | None") -> "Ruling":
         if other is None:
@@ -43,6 +45,7 @@ class Ruling(Data, tag="ruling"):
             self.purged or other.purged,
             tuple(sorted({*self.guests, *other.guests})),
             self.by_rule or other.by_rule,
+            self.consented or other.consented,
         )
 
 
@@ -116,12 +119,3 @@ def with_revocations(
         if token.made_at < timed_at[token.principal] or any(token.is_ended_by(r, scopes) for r in concerning):
             heard[token.name] = replace(token, revoked=True)
     return [*(fact for fact in facts if not isinstance(fact, NamedToken)), *heard.values()]
-
-
-class Consent(Data, tag="consent"):
-    """This site has agreed to one try at retiring a version. Meanwhile no deployment may come to need it."""
-
-    name: str
-    version: str
-    by_rule: bool = False
-    """Then no start may either."""

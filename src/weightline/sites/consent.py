@@ -1,37 +1,51 @@
-"""Retiring and purging a version in all sites.
+"""This site's word on other sites' proposals to retire or purge a version.
 
-The site that is asked collects every trusted site's consent, then commits the ruling, and then tells it to
-all. Several may do so at once, and each may stop anywhere: a consent lapses, and a ruling spreads.
-A site that is away need not consent if the stores show that it does not have the version.
+A consent is committed, and is among the lasting facts, before its asker hears of it. It then binds this site
+until the asker says how the proposal has ended. journal/standing-consents.md has the argument.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
-from contextlib import asynccontextmanager
+import logging
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 
-from weightline.common.waiting import within
+from msgspec.structs import replace
+
+from weightline.origin.tasks import in_parallel
 from weightline.policy.needs import refuse_new_purge
+from weightline.policy.sites.consents import asker_of, consents_to, is_orphaned
+from weightline.policy.sites.quorum import seat_of
 from weightline.records.base import Data
 from weightline.records.catalog import STILL_RECOVERING
-from weightline.records.commands import GiveConsent, HearRulings
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.commands import GiveConsent, HearRulings, RetireVersion
+from weightline.records.consents import Consent, Proposal
+from weightline.records.levels import CONSENTS_LEVEL, require_format
+from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.retention import Retention
-from weightline.records.rulings import Ruling
+from weightline.records.rulings import MOST_RULINGS, Ruling
 from weightline.records.sites import Site
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
-from weightline.sites.peers import ask_each, listed, nearest_trusted
 
 ANSWER_S = 4.0
 BRIEF_S = 1.5
 """For an answer that nothing rests on."""
+INQUIRE_EVERY_S = 2.0
 
 
 class Motion(Data):
-    """The site commits what is given of these two, in this order."""
+    """The site commits what is given of these two, in this order. Release 0.9.0 knows only this call."""
 
     news: HearRulings | None = None
     consent: GiveConsent | None = None
+
+
+class Asking(Data):
+    proposals: list[Proposal]
+    rulings: tuple[Ruling, ...]
+    rule: Retention | None
+    """That of those proposals which have one, with its upheavals."""
 
 
 class Assent(Data):
@@ -42,10 +56,29 @@ class Assent(Data):
     is_bound: bool
     """The news is in force here."""
     borrowers: frozenset[str] | None = frozenset()
-    """The sites that use the version on this one's mark. None if it cannot tell."""
+    """None keeps a site of 0.9.0 from going on without any other."""
+    guests: dict[str, int] = {}
+    """As `trusted`."""
+    refusals: dict[str, Reason] = {}
+    """By version, for an `Asking`. It consents to the rest."""
+
+
+class Inquiry(Data):
+    consents: list[Consent]
+    wants_back: bool = False
+    """The site is about to use the versions, so a rule's proposal ends unless it has been carried."""
 
 
 MOVE = Call("motion", Motion, Assent)
+ASK = Call("ask_consent", Asking, Assent)
+INQUIRE = Call("inquire_of_proposals", Inquiry, HearRulings, from_guests=True)
+
+log = logging.getLogger(__name__)
+
+
+def is_refusal(error: WeightlineError) -> bool:
+    """Otherwise the site has yet to say."""
+    return error.reason.code is Code.CONFLICT and error.reason.cause != "upgrade_unfinished"
 
 
 class Consents:
@@ -56,175 +89,116 @@ class Consents:
         await_fleet: Callable[[], Awaitable[None]],
         cluster_ids: Callable[[], set[str]],
         hear_gate: Callable[[str], Awaitable[None]],
-        borrowers: Callable[[str], frozenset[str] | None],
-        excuse: Callable[[Collection[str], str, Retention | None], Awaitable[set[str]]],
+        keep_files: Callable[[str], Awaitable[bool]],
     ) -> None:
-        self._borrowers = borrowers
-        self._excuse = excuse
-        self._hear_gate = hear_gate
-        self._sites = sites
-        self._home = sites.home
+        """`keep_files` tells the origin that this cluster has a version. False if its purge has begun."""
+        self._sites, self._home, self._state = sites, sites.home, sites.home.catalog.state
         self._secure = secure
         self._await_fleet = await_fleet
         self._cluster_ids = cluster_ids
-        self._releasing: set[asyncio.Task[object]] = set()
-        sites.serve(MOVE, self._answer)
+        self._hear_gate = hear_gate
+        self._keep_files = keep_files
+        sites.serve(MOVE, lambda _, motion: self._answer_motion(motion))
+        sites.serve(ASK, self._answer)
 
-    @asynccontextmanager
-    async def retiring(
-        self, version: str, rule: Retention | None = None
-    ) -> AsyncIterator[Callable[[], Awaitable[None]]]:
-        """Inside it, call what it gives and commit the ruling. It ends once all sites obey."""
-        motion, assents = self._home.rng.randbytes(12).hex(), dict[str, Assent]()
-        guests = self._guests_of(version) if rule else []
+    async def run(self) -> None:
+        """An asker tells the outcome only once, and only to the sites that it then reaches."""
+        while True:
+            await asyncio.sleep(INQUIRE_EVERY_S)
+            if self._state.consents_by_version and self._home.leads and not self._home.catalog.recovering:
+                standing = self._standing(self._state.consents_by_version)
+                orphans = [each for each in standing if self._is_orphaned(each)]
+                try:
+                    await self._inquire(each for each in standing if not self._is_orphaned(each))
+                    await in_parallel(self._end_orphan, orphans)
+                except Exception as error:  # Nothing that the origin answers may stop the controller.
+                    log.info("cannot end the consents that a removal has left yet: %r", error)
 
-        async def collect() -> None:
-            if rule or not self._ruling(version).binding:
-                asked = Motion(consent=GiveConsent(version, motion, rule=rule))
-                failures = await self._put(asked, assents, guests)
-                await self._go_on_without(failures, assents, version, rule)
-                _require_all(failures, f"{version} was not retired")
+    async def ask_back(self, versions: Iterable[str]) -> None:
+        """Call it before a use. It costs nothing unless this site has given one of them up."""
+        await self._inquire(self._standing(versions), wants_back=True)
 
-        try:
-            yield collect
-        except (WeightlineError, asyncio.CancelledError) as error:
-            # Not all have answered, so each is told. A refusal waits for those that have.
-            others = [name for name in nearest_trusted(self._sites) if name not in assents]
-            releases = [self._release(motion, sites) for sites in (assents, others + guests)]
-            if isinstance(error, WeightlineError):
-                await asyncio.shield(releases[0])
-            raise
-        if unbound := await self.announce(version, motion, may_bar=True):
-            message = (
-                f"{version} is retired here, but not yet in {listed(unbound)}, where it will be once that is "
-                "reached and no deployment needs it; retry to learn when"
-            )
-            raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "site_unreachable")
+    def _standing(self, versions: Iterable[str]) -> list[Consent]:
+        return [each for name in versions for each in consents_to(self._state, name) if each.asker]
 
-    async def to_purge(self, version: str, by_rule: bool = False) -> set[str]:
-        """For a version with a binding ruling. Returns the ids of the clusters that have consented."""
-        assents: dict[str, Assent] = {}
-        asked = Motion(HearRulings((self._ruling(version),)), GiveConsent(version, "", purge=True))
-        guests = self._guests_of(version) if by_rule else []
-        failures = await self._put(asked, assents, guests)
-        excused = await self._go_on_without(failures, assents, version)
-        _require_all(failures, f"{version} was not purged")
-        return excused.union(*(assent.clusters for assent in assents.values()))
+    async def _inquire(self, consents: Iterable[Consent], wants_back: bool = False) -> None:
+        by_asker = defaultdict[str, list[Consent]](list)
+        for each in consents:
+            by_asker[asker_of(each)].append(each)
 
-    async def _go_on_without(
-        self,
-        failures: dict[str, WeightlineError],
-        assents: Mapping[str, Assent],
-        version: str,
-        rule: Retention | None = None,
-    ) -> set[str]:
-        """Empties `failures` if all are of absent sites that lack the version. Gives their clusters' ids."""
-        trusted = nearest_trusted(self._sites)
-        if not failures or any(name not in trusted or self._sites.is_reachable(name) for name in failures):
-            return set()
-        try:
-            for lent in (self._borrowers(version), *(assent.borrowers for assent in assents.values())):
-                if lent is None or not lent.isdisjoint(failures):
-                    raise WeightlineError(Code.CONFLICT, "it may have been imported from another site")
-            clusters = await within(self._excuse(failures.keys(), version, rule), ANSWER_S)
-        except (WeightlineError, TimeoutError) as error:
-            why = WeightlineError(
-                Code.CONFLICT, f"it cannot be reached, and {str(error) or 'nor can a store'}"
-            )
-            failures |= dict.fromkeys(failures, why)
-            return set()
-        failures.clear()
-        return clusters
+        async def ask(site: str) -> None:
+            for first in range(0, len(by_asker[site]), MOST_RULINGS):
+                inquiry = Inquiry(by_asker[site][first : first + MOST_RULINGS], wants_back)
+                with suppress(WeightlineError):
+                    news = await self._sites.ask(site, INQUIRE, inquiry, BRIEF_S if wants_back else ANSWER_S)
+                    if news.rulings or news.consents:
+                        await self._home.submit(news)
 
-    async def announce(self, version: str, motion: str = "", may_bar: bool = False) -> tuple[str, ...]:
-        """Tells all sites of the ruling, and returns those in which it may not be in force."""
-        ruling, assents = self._ruling(version), dict[str, Assent]()
-        news = Motion(HearRulings((ruling,), motion))
-        guests = [name for name, site in self._sites.others().items() if site.guest and name in ruling.guests]
-        failures, (obeying, silent), _ = await asyncio.gather(
-            self._put(news, assents), ask_each(self._sites, guests, MOVE, news, ANSWER_S), self._secure()
-        )
-        if may_bar:
-            await self._go_on_without(failures, assents, version)
-        failures, assents = failures | silent, assents | obeying
-        return tuple(sorted({*failures, *(name for name, each in assents.items() if not each.is_bound)}))
+        await asyncio.gather(*map(ask, filter(self._sites.is_reachable, by_asker)))
 
-    async def repeat_purge(self, version: str) -> bool:
-        """Tells the trusted sites that it is purged for all, if it is. Says whether any has heard."""
-        ruling, assents = self._ruling(version), dict[str, Assent]()
-        if ruling.purged:
-            await self._put(Motion(HearRulings((ruling,), "")), assents)
-        return bool(assents)
+    def _is_orphaned(self, consent: Consent) -> bool:
+        return self._home.is_drill() or is_orphaned(self._state.sites, consent)
 
-    def _release(self, motion: str, sites: Iterable[str]) -> asyncio.Task[object]:
-        ended = Motion(HearRulings((), motion))
-        task: asyncio.Task[object] = asyncio.create_task(ask_each(self._sites, sites, MOVE, ended, BRIEF_S))
-        self._releasing.add(task)
-        task.add_done_callback(self._releasing.discard)
-        return task
+    async def _end_orphan(self, consent: Consent) -> None:
+        """The asker may not know of the removal, and a rule's consent lets it delete the files.
 
-    def _ruling(self, version: str) -> Ruling:
-        return self._home.catalog.state.rulings.get(version) or Ruling(version)
-
-    def _guests_of(self, version: str) -> list[str]:
-        """Those that may be using it. A rule never forces, so it needs their consent too."""
-        known = self._home.catalog.state.versions.get(version)
-        admitted = known.terms.guests if known and not known.purged else ()
-        return [name for name, site in self._sites.others().items() if site.guest and name in admitted]
-
-    async def _put(
-        self, motion: Motion, assents: dict[str, Assent], guests: Iterable[str] = ()
-    ) -> dict[str, WeightlineError]:
-        """To every trusted site, also one that joins meanwhile. Fills `assents`, and gives the failures.
-
-        Of the guests' answers, only a refusal counts.
+        It announces that at the origin, and then reads this site's list. So one of the two sees the other.
         """
-        _, failures = await ask_each(self._sites, guests, MOVE, motion, ANSWER_S)
-        while unasked := [name for name in nearest_trusted(self._sites) if name not in assents | failures]:
-            answers, more = await ask_each(self._sites, unasked, MOVE, motion, ANSWER_S)
-            assents |= answers
-            failures |= more
-        known = self._home.known
-        for name, tenure in {pair for assent in assents.values() for pair in assent.trusted.items()}:
-            if name not in known or known[name].tenure < tenure:
-                failures[name] = WeightlineError(Code.CATALOG_UNAVAILABLE, "it has only just joined")
-        return failures
+        me, name = self._sites.me, consent.version
+        if consent.by_rule and me and not (me.guest or self._home.is_drill()):
+            await self._secure()
+            if name in self._state.versions and not await self._keep_files(name):
+                await self._home.submit(RetireVersion(name, force=True))
+        await self._home.submit(HearRulings((), consents=(consent.as_ended(),)))
 
-    async def _answer(self, sender: Site, motion: Motion) -> Assent:
-        catalog, is_bound = self._home.catalog, True
+    async def _answer(self, sender: Site, asking: Asking) -> Assent:
+        require_format(self._home.catalog.format, CONSENTS_LEVEL, "standing consents")
+        refusals: dict[str, Reason] = {}
+
+        async def consider(proposal: Proposal) -> None:
+            rule = None if proposal.purge else proposal.rule and asking.rule
+            consent = proposal.consent_for(seat_of(sender))
+            try:
+                await self._give(GiveConsent(proposal.name, "", proposal.purge, rule, consent))
+            except WeightlineError as error:
+                if not is_refusal(error):
+                    raise
+                refusals[proposal.name] = error.reason
+
+        if asking.rulings:
+            await self._home.submit(HearRulings(asking.rulings))
+        await in_parallel(consider, asking.proposals, len(asking.proposals))
+        if len(refusals) < len(asking.proposals):
+            await self._secure()
+        return replace(self._assent(asking.rulings), refusals=refusals)
+
+    async def _answer_motion(self, motion: Motion) -> Assent:
         if motion.news:
             await self._home.submit(motion.news)
             if motion.news.rulings:
                 await self._secure()
-            versions = filter(None, (catalog.state.versions.get(each.name) for each in motion.news.rulings))
-            is_bound = all(version.retired for version in versions)
         if motion.consent:
-            # A restored catalog learns what runs only from its machines.
-            await self._await_fleet()
-            if catalog.recovering:
-                raise WeightlineError.of(STILL_RECOVERING)
-            if motion.consent.purge:
-                refuse_new_purge(catalog.state, motion.consent.version)
-            if motion.consent.rule:
-                await self._hear_gate(motion.consent.version)
-            await self._home.submit(motion.consent)
-        trusted = {n: site.tenure for n, site in self._home.known.items() if not (site.guest or site.removed)}
-        names = (
-            [motion.consent.version]
-            if motion.consent
-            else [r.name for r in (motion.news or HearRulings(())).rulings]
-        )
-        return Assent(frozenset(self._cluster_ids()), trusted, is_bound, self._borrowers("".join(names[:1])))
+            await self._give(motion.consent)
+        return self._assent(motion.news.rulings if motion.news else ())
 
+    async def _give(self, consent: GiveConsent) -> None:
+        # A restored catalog learns what runs only from its machines.
+        await self._await_fleet()
+        if self._home.catalog.recovering:
+            raise WeightlineError.of(STILL_RECOVERING)
+        if consent.purge:
+            refuse_new_purge(self._state, consent.version)
+        if consent.rule:
+            await self._hear_gate(consent.version)
+        await self._home.submit(consent)
 
-def _require_all(failures: Mapping[str, WeightlineError], outcome: str) -> None:
-    """Not a 503, which would tell the caller that the outcome is unknown."""
-    for name, error in sorted(failures.items()):
-        if error.reason.cause == "version_in_use":
-            raise WeightlineError(Code.CONFLICT, f"{outcome}: in site {name}, {error}", error.reason.cause)
-    if failures:
-        message = (
-            f"{outcome}, for lack of the consent of {listed(failures)} ({failures[min(failures)]}); "
-            "try again later, or use force"
+    def _assent(self, rulings: Iterable[Ruling]) -> Assent:
+        versions = filter(None, (self._state.versions.get(each.name) for each in rulings))
+        members = [site for site in self._home.known.values() if not site.removed]
+        return Assent(
+            frozenset(self._cluster_ids()),
+            {site.name: site.tenure for site in members if not site.guest},
+            all(version.retired for version in versions),
+            None,
+            {site.name: site.tenure for site in members if site.guest},
         )
-        raise WeightlineError(Code.CONFLICT, message, "site_unreachable")

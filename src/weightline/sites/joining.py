@@ -22,8 +22,10 @@ from weightline.origin.bucket import Gone
 from weightline.origin.stores import Stores
 from weightline.policy.scheduler.membership import check_trusted
 from weightline.policy.sites import membership
-from weightline.records.commands import AdmitSite, Invite, MergeSites
+from weightline.policy.sites.consents import inherited_by
+from weightline.records.commands import AdmitSite, HearRulings, Invite, MergeSites
 from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.rulings import MOST_RULINGS
 from weightline.records.site_views import InvitationBody
 from weightline.records.sites import NO_ORIGIN, Invitation, Site
 from weightline.sites.home import Home
@@ -103,12 +105,13 @@ class Joining:
             since = max(now, me.since + 1 if me else 0)
             is_moving = me and me.fleet != token.fleet and len(home.known) > 1 and not token.guest
             void = await self._at_origin(self.leave_for(token.fleet)) if is_moving else ()
-            sites = await self._apply(token, Join(replace(wanted, since=since)))
+            verdict = await self._apply(token, Join(replace(wanted, since=since)))
             if not token.guest and not (me and self._has_neighbours(me)):
                 await self.declare_retirements(False)
-            await home.submit(
-                MergeSites(tuple(replace(site, own=site.name == wanted.name) for site in sites), void=void)
-            )
+            sites = tuple(replace(site, own=site.name == wanted.name) for site in verdict.sites)
+            await home.submit(MergeSites(sites, void=void))
+            for first in range(0, len(verdict.consents), MOST_RULINGS):
+                await home.submit(HearRulings((), consents=verdict.consents[first : first + MOST_RULINGS]))
             if not home.me or (home.me.fleet, home.me.name) != (token.fleet, wanted.name):
                 message = f"this cluster was renamed meanwhile; remove {wanted.name} and join again"
                 raise WeightlineError(Code.CONFLICT, message)
@@ -117,7 +120,7 @@ class Joining:
     def answer(self, channel: Channel[BetweenSites], message: BetweenSites) -> None:
         async def answer(join: Join) -> None:
             try:
-                channel.send(Verdict(await self._admit(channel, join.site)))
+                channel.send(await self._admit(channel, join.site))
             except WeightlineError as error:
                 channel.send(Verdict(refusal=error.reason))
             except Exception:
@@ -173,7 +176,7 @@ class Joining:
             )
             raise WeightlineError(Code.CONFLICT, message, "different_origin") from None
 
-    async def _apply(self, token: InvitationToken, join: Join) -> tuple[Site, ...]:
+    async def _apply(self, token: InvitationToken, join: Join) -> Verdict:
         context = self._home.trust.context_with(token.secret, token.name, token.authority)
         problems: dict[str, WeightlineError] = {}
         for pause_s in PAUSES_S:
@@ -194,7 +197,7 @@ class Joining:
 
     async def _call(
         self, token: InvitationToken, address: str, context: ssl.SSLContext, join: Join
-    ) -> tuple[Site, ...]:
+    ) -> Verdict:
         answers: asyncio.Queue[BetweenSites | None] = asyncio.Queue()
         try:
             channel = await self._home.network.dial(
@@ -223,9 +226,9 @@ class Joining:
             raise _unknown(token)
         if verdict.refusal:
             raise WeightlineError.of(verdict.refusal)
-        return verdict.sites
+        return verdict
 
-    async def _admit(self, channel: Channel[BetweenSites], applicant: Site) -> tuple[Site, ...]:
+    async def _admit(self, channel: Channel[BetweenSites], applicant: Site) -> Verdict:
         home = self._home
         await home.catalog.barrier(CATALOG_TIMEOUT_S)
         invitation = home.catalog.state.invitations.get(channel.peer.name)
@@ -240,7 +243,7 @@ class Joining:
             await self.declare_retirements(True)
         await home.submit(AdmitSite(channel.peer.name, site))
         await self._secure()
-        return tuple(home.known.values())
+        return Verdict(tuple(home.known.values()), consents=inherited_by(home.catalog.state, site))
 
     async def _claim(self, site: Site) -> None:
         """A rival's claim is completed here. If that site never came, it can then be seen and removed."""

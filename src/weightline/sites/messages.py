@@ -4,6 +4,7 @@ from msgspec import msgpack
 
 from weightline.policy.sites.membership import Rank
 from weightline.records.base import Data
+from weightline.records.consents import Consent
 from weightline.records.reasons import Reason
 from weightline.records.sites import Site
 
@@ -41,6 +42,7 @@ class Reminder(Data, tag="reminder"):
 class Verdict(Data, tag="verdict"):
     sites: tuple[Site, ...] = ()
     refusal: Reason | None = None
+    consents: tuple[Consent, ...] = ()
 
 
 class Beat(Data, tag="beat"):

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
-from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -76,16 +75,6 @@ class Finding(Data):
 FIND = Call("find_version", Search, Finding, from_guests=True)
 
 
-class Marks(Protocol):
-    """See controller/imports.py."""
-
-    @property
-    def awaits_first_round(self) -> bool: ...
-    def begin(self, name: str) -> None: ...
-    async def mark(self, versions: Iterable[str]) -> None: ...
-    async def mark_held(self, versions: Iterable[str]) -> None: ...
-
-
 class SharedNames:
     """Any controller imports. A claim never changes, so it does not matter who supplies it."""
 
@@ -97,7 +86,7 @@ class SharedNames:
         self._catalog = sites.home.catalog
         self._stores = stores
         self.hearsay = hearsay
-        self.imports: Marks
+        self.before_use: Callable[[list[str]], Awaitable[object]]
         self.registrar = Registrar(sites, stores)
         self.quorum = Quorum(sites, hearsay, stores)
         self.hear_all = hearsay.hear_all
@@ -163,6 +152,16 @@ class SharedNames:
         told, _ = await ask_each(self._sites, filter(self._sites.is_reachable, peers), TELL, facts, TELL_S)
         return set(peers).difference(told)
 
+    async def spread(self, setting: Fact) -> set[str]:
+        """As `announce`, for a setting that must also outlast a restore."""
+        unheard = asyncio.ensure_future(self.announce(setting))
+        try:
+            await self._secure()
+        except WeightlineError as error:
+            missed = f"; {listed(sites)} may go on by the earlier setting" if (sites := await unheard) else ""
+            raise WeightlineError.of(replace(error.reason, message=f"{error}{missed}")) from None
+        return await unheard
+
     async def _record(self, *facts: Fact) -> bool:
         await self.hearsay.record(*facts)
         if any(isinstance(fact, Team | NamedToken) for fact in facts):
@@ -209,15 +208,11 @@ class SharedNames:
                 await self.make_usable(_versions_in(command))
 
     async def make_usable(self, versions: Iterable[str]) -> None:
-        await self._import_missing(names := list(versions))
-        await self.imports.mark(names)
+        await self.make_known(names := list(map(version_of, versions)))
+        await self.before_use(names)
 
     async def make_known(self, versions: Iterable[str]) -> None:
         """Returns once the image has those that exist, and that this site may know of."""
-        await self._import_missing(names := list(map(version_of, versions)))
-        await self.imports.mark_held(names)
-
-    async def _import_missing(self, versions: Iterable[str]) -> None:
         known = self._catalog.state.versions
         if not (missing := [name for name in dict.fromkeys(map(version_of, versions)) if name not in known]):
             return
@@ -265,7 +260,6 @@ class SharedNames:
             return
         if catalog.recovering:
             raise WeightlineError.of(STILL_RECOVERING)
-        self.imports.begin(name)
         was_ruled = name in catalog.state.rulings
         found, is_informed = await asyncio.gather(self._find_surely(name), self.hearsay.catch_up())
         if name in catalog.state.rulings and not was_ruled:
@@ -273,7 +267,7 @@ class SharedNames:
         if found.claim:
             await self.hearsay.record(*filter(None, [found.owner]))
             retired = found.retired or name in catalog.state.rulings
-            if not (retired or self.is_guest) and (self.imports.awaits_first_round or not is_informed):
+            if not (retired or self.is_guest or is_informed):
                 retired = await self._is_listed_as_retired(name)
             # This site's own publish may have been interrupted after its claim.
             is_own = found.claim.cluster == catalog.cluster
@@ -282,7 +276,6 @@ class SharedNames:
                 latest = latest_save(catalog.state, name.rpartition(":")[0])
                 save = replace(save, taken_in_at=max(latest, self._sites.home.now()))
             await self._sites.home.submit(save)
-            self.imports.begin(name)  # Its name, or this site's first round, may have come only meanwhile.
             if not (self.is_guest or found.purged):
                 self._unnoted.put_nowait(found.claim)
         elif not found.is_free:

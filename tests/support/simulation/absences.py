@@ -1,33 +1,35 @@
 """One seeded run in which sites retire and purge while others are away, and those go on importing.
 
-The judge knows nothing of marks. It keeps its own list of the deployments and retirements that callers were
-told of, and reads the origin's files.
+The judge knows nothing of consents. It keeps its own list of the deployments, Pods, retirements and refusals
+that callers were told of, and reads the origin's files.
 """
 
 import asyncio
 import math
 import tempfile
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 from tests.support.simulation.clusters import simulate_surroundings
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.mirrors import REGION, WithMirror
+from tests.support.simulation.names import GUEST
 from tests.support.simulation.world import play
-from weightline.controller import imports
-from weightline.controller.api import mirrors, retention, versions
+from weightline.controller.api import retention, versions
 from weightline.origin import layout
-from weightline.policy import imports as policy
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
-from weightline.records.reasons import WeightlineError
+from weightline.records.pods import PodNeeds
+from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import RetentionBody
 from weightline.records.sites import ORIGIN
 from weightline.records.starts import StartSpec
 from weightline.records.views import VersionBody
 
-QUIET_S, ROUND_S, IDLE_S, CHAOS_S = 8.0, 10.0, 2.0, 70.0
+QUIET_S, CHAOS_S = 8.0, 70.0
+FAULTS = ("cut", "cut from sites", "island", "no origin", "power cut", "restore", "set back")
 
 
 class Absences(WithMirror):
@@ -35,44 +37,68 @@ class Absences(WithMirror):
         super().__init__(seed, folder)
         self.files: dict[str, str] = {}
         self.needed: set[tuple[str, str]] = set()
-        """Pairs of a site and the version of a deployment there."""
+        """Pairs of a site and the version of a deployment or a Pod there."""
         self.retired_at = defaultdict[str, float](lambda: math.inf)
+        self.unrefused = Counter[tuple[str, str]]()
+        """The calls to retire or purge each version that have not been refused."""
+        self.has_rule = False
         self.busy: set[tuple[str, str]] = set()
 
     async def open(self) -> None:
         simulate_surroundings(self.rng)
-        imports.ROUND_S, policy.IDLE_S, self.now = ROUND_S, IDLE_S, asyncio.get_running_loop().time
+        self.now = asyncio.get_running_loop().time
         self.store.delay_s = self.mirror.delay_s = lambda: self.rng.uniform(0.001, 0.03)
         sites = [await self.fleet.add(name, REGION, machines=0) for name in "abcde"]
         self.a, self.b, self.c, self.d, self.e = sites
+        self.g = await self.fleet.add(GUEST, REGION, guest=True, machines=0)
         await asyncio.sleep(QUIET_S)
         for each in (each for site in sites for each in site.controllers):
-            # Otherwise its first import would read every site's rulings at the origin, and need no bar.
+            # Otherwise its first import would read every site's rulings at the origin, which hides mistakes.
             await each.process.spawn(each.core.names.hearsay.catch_up())
 
     async def run(self) -> None:
         await self.open()
         if self.rng.random() < 0.5:
             await self._add_mirror(self.a)
-        self.names = [await self.publish_one() for _ in range(16)]
+        self.names = [await self.publish_one(guests=[GUEST] * (n % 2)) for n in range(16)]
         backups = {name: await site.back_up() for name, site in self.fleet.sites.items()}
         self.until = self.now() + CHAOS_S
         await asyncio.gather(self._disturb(backups), *(self._keep_calling() for _ in range(3)))
         await self.races()
+        await self._under_a_rule()
 
     async def races(self) -> None:
-        """A site that only the origin hears takes up each version just as the others let it go."""
+        """A site takes up each version just as the others let it go."""
         await self._rest()
-        names = [await self.publish_one() for _ in range(8)]
-        await self.away(site := self.rng.choice([self.d, self.e]), keeps_origin=True)
+        site = self.rng.choice([self.d, self.e, self.g])
 
         async def deploy_soon(name: str) -> None:
-            await asyncio.sleep(self.rng.uniform(0, 0.4))
+            await asyncio.sleep(self.rng.uniform(0, 0.15))
             await self._try(self.deploy(site, name), "won a race")
 
-        for name in names:
+        for name in [await self.publish_one(guests=[GUEST]) for _ in range(8)]:
+            await self._try(site.call(lambda api, name=name: api.core.names.make_known([name])), "read")
             await asyncio.gather(deploy_soon(name), self._try(self.remove(self.b, name), "lost a race"))
             self._check_catalogs()
+
+    async def _under_a_rule(self) -> None:
+        """The same faults and uses. Once all is well, the rule has taken whatever nobody needs."""
+        self.names = [await self.publish_one("r", [GUEST] * (n % 2)) for n in range(16)]
+        backups = {name: await site.back_up() for name, site in self.fleet.sites.items()}
+        for name in self.names[:12]:
+            await self.deploy(self.rng.choice([self.c, self.d, self.e]), name)
+        await self.away(self.rng.choice([self.c, self.d, self.e]), keeps_origin=True)
+        await self.retain(self.rng.choice([self.a, self.b]), 1, model="r")
+        self.until = self.now() + CHAOS_S / 2
+        await asyncio.gather(self._disturb(backups), *(self._keep_calling() for _ in range(2)))
+        await self._rest()
+        for site in self.fleet.sites.values():
+            for name in list(site.state.deployments):
+                await site.submit(commands.DeleteDeployment(name))
+        self.needed.clear()
+        await self.retain(self.a, 1, model="r")
+        is_usable = [name for name in self.names if not self.is_retired(name)]
+        await self._until(lambda: [name for name in is_usable[:-1] if self.has_files(name)])
 
     async def _keep_calling(self) -> None:
         while self.now() < self.until:
@@ -91,8 +117,8 @@ class Absences(WithMirror):
     async def _disturb(self, backups: dict[str, bytes]) -> None:
         rng, fleet = self.rng, self.fleet
         while self.now() < self.until:
-            first, second = rng.sample([self.b, self.c, self.d, self.e], 2)
-            fault = rng.choice(["cut", "cut from sites", "island", "no origin", "power cut", "restore"])
+            first, second = rng.sample([self.b, self.c, self.d, self.e, self.g], 2)
+            fault = rng.choice(FAULTS)
             if fault == "restore":
                 await self.restore(first, backups[first.name])
             elif fault == "power cut":
@@ -101,6 +127,11 @@ class Absences(WithMirror):
                 self.cut_from_stores(first)
             elif fault == "island":
                 self.isolate(first, second)
+            elif fault == "set back":
+                fleet.cut(first.name, origin=False)
+                copy = dict(self.store.objects)
+                await asyncio.sleep(rng.uniform(1, 5))
+                self.store.objects = copy
             else:
                 fleet.cut(first.name, origin=fault == "cut")
             await asyncio.sleep(rng.uniform(3, 15))
@@ -111,13 +142,16 @@ class Absences(WithMirror):
     async def _rest(self) -> None:
         self.fleet.heal()
         await self._until(lambda: not all(s.is_whole for s in self.fleet.sites.values()) and "no recovery")
-        await asyncio.sleep(imports.LOOK_S + QUIET_S)
+        await asyncio.sleep(3 * QUIET_S)
         self._check_catalogs()
+        self.counts["retired after its call"] += sum(
+            self.is_retired(name) and self.retired_at[name] == math.inf for name in self.names
+        )
 
-    async def publish_one(self, model: str = "m") -> str:
-        name = f"{model}:{len(self.files)}"
-        body = VersionBody((self._upload("weights", name.encode()),), warm=0)
-        await self.a.insist(lambda core: versions.save_version(self.a.api_of(core), name, body, None))
+    async def publish_one(self, model: str = "m", guests: list[str] | None = None) -> str:
+        name, site = f"{model}:{len(self.files)}", self.a
+        body = VersionBody((self._upload("weights", name.encode()),), warm=0, allow_guest=(*(guests or ()),))
+        await site.insist(lambda core: versions.save_version(site.api_of(core), name, body, None))
         self.files[name] = body.files[0].sha256
         return name
 
@@ -132,14 +166,26 @@ class Absences(WithMirror):
         self.needed.discard((site.name, name))
         await site.command(commands.DeleteDeployment(_deployment(name)))
 
+    async def name_in_a_pod(self, site: SimulatedSite, name: str) -> None:
+        """The Pod waits for a node, so its site imports nothing."""
+        await site.submit(commands.DescribeNodes({}, needs=PodNeeds((name,))))
+        self.needed.add((site.name, name))
+
     async def retire(self, site: SimulatedSite, name: str, forcing: float = 0.0) -> None:
-        await site.call(lambda api: versions.retire_version(api, name, versions.ForceQuery(), None))
+        await self._ask(site, versions.retire_version, name)
         self.retired_at[name] = min(self.retired_at[name], self.now())
 
     async def remove(self, site: SimulatedSite, name: str) -> None:
         await self.retire(site, name)
-        purged = await site.call(lambda api: versions.purge_version(api, name, versions.ForceQuery(), None))
-        self.counts["purged past a site"] += bool(purged.unheard)
+        await self._ask(site, versions.purge_version, name)
+
+    async def _ask(self, site: SimulatedSite, call: Callable, name: str) -> None:
+        self.unrefused[call.__name__, name] += 1
+        try:
+            await site.call(lambda api: call(api, name, versions.ForceQuery(), None))
+        except WeightlineError as error:
+            self.unrefused[call.__name__, name] -= error.reason.code in (Code.CONFLICT, Code.FORBIDDEN)
+            raise
 
     async def restore(self, site: SimulatedSite, backup: bytes) -> None:
         """The deployments that it loses need nothing any more."""
@@ -151,6 +197,8 @@ class Absences(WithMirror):
         self.counts[f"restores of {site.name}"] += 1
 
     async def away(self, site: SimulatedSite, keeps_origin: bool = False) -> None:
+        """It is then the only one."""
+        self.fleet.heal()
         self.fleet.cut(site.name, origin=not keeps_origin)
         await asyncio.sleep(QUIET_S)
 
@@ -166,38 +214,42 @@ class Absences(WithMirror):
         sizes = {key: len(value) for key, value in self.store.objects.items()}
         return self.files[name] in layout.copies_in(sizes)
 
+    def is_retired(self, name: str) -> bool:
+        members = (site for site in self.fleet.sites.values() if site.name not in self.removed)
+        return any(known.retired for site in members if (known := site.state.versions.get(name)))
+
     def _check_catalogs(self) -> None:
         for user, name in sorted(self.needed):
             assert self.has_files(name), f"a version in use is purged: {name} of {user}"
-            for site in self.fleet.sites.values():
-                known = site.state.versions.get(name)
-                assert not (known and known.retired), f"a version in use is retired: {name} of {user}"
+            is_member = user not in self.removed
+            assert not (is_member and self.is_retired(name)), f"a version in use is retired: {name} of {user}"
+        for name in () if self.has_rule else self.files:
+            is_refused = not self.unrefused["retire_version", name]
+            assert not (is_refused and self.is_retired(name)), f"a refused call takes effect: {name}"
+            is_refused = not self.unrefused["purge_version", name]
+            assert self.has_files(name) or not is_refused, f"a refused call takes effect: {name}"
 
     async def stays(self, name: str, why: str = "") -> None:
         """Only the judge's own list says whether that is wrong."""
+        began, said = self.now(), ""
         try:
             await self.remove(self.b, name)
         except WeightlineError as error:
-            assert why in str(error), error
+            said = str(error)
         self._check_catalogs()
-        assert self.has_files(name), f"a version is purged although nothing shows it to be unused: {name}"
-
-    async def goes(self, name: str) -> None:
-        await self.remove(self.b, name)
-        assert not self.has_files(name), f"an absent site blocks what it does not have: {name}"
+        assert self.has_files(name), f"a version is purged without a site's word: {name}"
+        assert why in said and self.now() - began < 10, said
 
     async def refuses(self, site: SimulatedSite, name: str) -> None:
         with suppress(WeightlineError):
             await self.deploy(site, name)
+            raise AssertionError(f"a site takes up what it has given up: {name} in {site.name}")
 
-    async def retain(self, site: SimulatedSite, last: int, used_within_s: float | None = None) -> None:
-        body = RetentionBody(last, used_within_s)
-        await site.call(lambda api: retention.set_retention(api, "m", body, None))
-
-    async def promote(self) -> None:
-        self.store.is_away, self.store = True, self.mirror
-        await self.a.call(lambda api: mirrors.promote_mirror(api, "mirror", versions.ForceQuery(True)))
-        await asyncio.sleep(QUIET_S)
+    async def retain(
+        self, site: SimulatedSite, last: int, used_within_s: float | None = None, model: str = "m"
+    ) -> None:
+        body, self.has_rule = RetentionBody(last, used_within_s), True
+        await site.insist(lambda core: retention.set_retention(site.api_of(core), model, body, None))
 
 
 def _deployment(name: str) -> str:

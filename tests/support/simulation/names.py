@@ -364,7 +364,7 @@ class SharedNames:
 
     def _disagreement(self) -> str | None:
         states = [self.fleet.sites[name].state for name in (*self._trusted(), GUEST)]
-        if any(state.consents for state in states):
+        if any(state.consents_by_version for state in states):
             return "a consent stays for ever"
         if any(state.starts or state.deployments for state in states):
             return "a start does not stop"

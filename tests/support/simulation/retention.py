@@ -58,9 +58,7 @@ class Stream(SharedNames):
         await self._insist(lambda _: a.call(lambda api: versions.save_version(api, name, body, None)))
         await self._insist(lambda _: a.call(lambda api: purging.retire(api.core, name, False)))
         await self._insist(lambda _: c.command(commands.SetRetention("other", 0)))
-        await self._try(
-            a.call(lambda api: api.core.retainer._withdraw(name, Retention("other", 1.0, 1))), "late"
-        )
+        await self._try(self._let_go(a, name, Retention("other", 1.0, 1)), "late")
         assert not a.state.versions[name].purged, "a rule takes too much once it has been withdrawn"
 
     async def _withdraw_from_a_guest(self) -> None:
@@ -71,10 +69,11 @@ class Stream(SharedNames):
         await self._insist(lambda _: a.command(commands.SetRetention("late", 1)))
         command = commands.SetDeployment("late", StartSpec(name, 0), 0, RollLimits())
         await self._insist(lambda _: guest.command(command))
-        await self._try(
-            a.call(lambda api: api.core.retainer._withdraw(name, a.state.retention["late"])), "late"
-        )
+        await self._try(self._let_go(a, name, a.state.retention["late"]), "late")
         assert not a.state.versions[name].retired, "a rule takes too much from a guest"
+
+    async def _let_go(self, site: SimulatedSite, name: str, rule: Retention) -> None:
+        await site.call(lambda api: api.core.retainer.let_go([name], rule, list(api.core.sites.others())))
 
     async def _set_on_both_sides_of_a_cut(self) -> None:
         """The later setting counts, whichever site's clock is ahead."""

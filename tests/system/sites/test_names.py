@@ -85,7 +85,8 @@ def test_a_forced_retirement_binds_a_site_once_it_has_heard(lab, at, tmp_path):
     run_in(at["ohio"], "forced:1")
     lab.fault("cut", "site:ohio")
     refusal = refusal_of(at["paris"].retire, "forced:1")
-    assert (refusal.code, refusal.cause) == (Code.CONFLICT, "site_unreachable")
+    assert (refusal.code, refusal.cause) == (Code.CATALOG_UNAVAILABLE, "site_unreachable")
+    assert "site ohio" in refusal.message and "stands" in refusal.message
     assert weightline_json("retire", "forced:1", "--force", cluster=lab)["unheard"] == ["ohio"]
     run_in(at["ohio"], "forced:1")
     lab.fault("cut", "site:paris")

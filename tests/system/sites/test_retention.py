@@ -74,6 +74,18 @@ def test_a_stream_of_releases_leaves_only_the_latest_and_those_that_some_site_ne
         eventually(lambda: not list(here.retention()))
 
 
+def test_a_site_that_is_cut_off_says_who_has_not_heard_of_a_setting(lab):
+    lab.fault("cut", "site:s1")
+    try:
+        await_state(lab, "s1", "s0", "unreachable")
+        with lab.client("s1") as there:
+            for refusal in (refusal_of(there.delete_retention, "apart"), refusal_of(there.set_team, "red")):
+                assert refusal.cause == "not_yet_lasting" and "site s0" in refusal.message
+    finally:
+        lab.fault("heal", "site:s1")
+    await_state(lab, "s0", "s1", "reachable")
+
+
 def test_the_command_sets_shows_and_withdraws_a_rule(lab, capsys, monkeypatch):
     monkeypatch.setenv("WEIGHTLINE_CLUSTER", os.fspath(lab.layout.cluster_file))
     retain("later", last=2, used_within="3d")

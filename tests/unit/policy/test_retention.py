@@ -12,8 +12,10 @@ from weightline.policy.state import CatalogState
 from weightline.records import commands
 from weightline.records.attachments import Attachment, Target
 from weightline.records.catalog import Deletion
+from weightline.records.deployments import RollLimits
 from weightline.records.retention import USE_GRAIN_S, Retention
 from weightline.records.rulings import Ruling, Taken
+from weightline.records.shared_caches import SharedCache
 from weightline.records.starts import StartSpec, State
 from weightline.records.versions import Claimant, Version
 
@@ -60,6 +62,18 @@ def test_an_attachment_spares_its_version():
     fleet.publish("m:1")
     fleet.scheduler.state.apply(Attachment(target.attachment("a"), target, "a", "m:1", 1))
     assert "attached" in tags_in(fleet.scheduler.state, ["m:1"], fleet.now)[0].need
+
+
+def test_a_rule_spares_a_shared_cache_and_an_operator_withdraws_it():
+    fleet = Fleet(1)
+    for name in ("chat:1", "m:1"):
+        fleet.publish(name)
+    fleet.submit(commands.SetDeployment("chat", StartSpec("chat:1"), 0, RollLimits()))
+    assert not fleet.submit(commands.ShareCache("chat", SharedCache("m:1", "", "chat:1", None))).refusal
+    rule = set_rule(fleet)
+    for asked in (commands.RetireVersion("m:1", rule=rule), commands.GiveConsent("m:1", "x", rule=rule)):
+        assert "shared cache of the deployment chat" in fleet.submit(asked).refusal.message
+    assert not fleet.submit(commands.RetireVersion("m:1")).refusal
 
 
 def test_a_commit_is_refused_for_a_start_a_recent_use_or_a_later_rule():
@@ -120,12 +134,12 @@ def test_no_start_comes_between_a_rules_consent_and_its_ruling():
     assert fleet.start("m:1")
 
 
-def test_a_start_between_an_operators_consent_and_its_ruling_is_served_and_holds_up_the_purge():
+def test_a_start_from_before_an_operators_consent_is_served_and_holds_up_the_purge():
     fleet = Fleet(1)
     fleet.publish("m:1")
-    assert not fleet.submit(commands.GiveConsent("m:1", "x")).refusal
     fleet.stuck = set(fleet.catalog.machines)
     (start,) = fleet.start("m:1")
+    assert not fleet.submit(commands.GiveConsent("m:1", "x")).refusal
     fleet.submit(commands.HearRulings((Ruling("m:1", binding=True),), "x"))
     assert fleet.catalog.versions["m:1"].retired and fleet.catalog.starts[start.name].state is State.QUEUED
     fleet.stuck = set()

@@ -24,8 +24,8 @@ from weightline.records.views import Page
 ACTIONS: dict[str, tuple[str, type | UnionType | None]] = {
     "save_version": ("publish", commands.SaveVersion),
     "warm_version": ("warm", commands.WarmVersion),
-    "retire_version": ("retire", commands.RetireVersion),
-    "purge_version": ("purge", commands.PurgeVersion),
+    "retire_version": ("retire", commands.RetireVersion | commands.LetStand),
+    "purge_version": ("purge", commands.PurgeVersion | commands.LetStand),
     "verify_copies": ("verify", None),
     "set_retention": ("retain", commands.SetRetention),
     "apply_retention": ("retain-now", None),

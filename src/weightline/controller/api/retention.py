@@ -83,7 +83,7 @@ async def _set(api: Api, wanted: Retention, key: str | None) -> None:
     if rule := api.state.retention.get(name):
         rule = rule.noting(restores(api.state.sites, trusted | guests))
         await core.survey.record([rule])
-        await asyncio.gather(core.recovery.secure(), core.names.announce(rule))
+        await core.names.spread(rule)
 
 
 def _no_rule(name: str) -> WeightlineError:

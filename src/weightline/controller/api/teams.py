@@ -1,6 +1,5 @@
 """Calls about teams."""
 
-import asyncio
 from collections.abc import Iterable
 
 from msgspec import UNSET
@@ -37,7 +36,7 @@ async def set_team(api: Api, name: str, body: TeamBody, key: str | None) -> Team
     await api.core.survey.catch_up(Subjects(teams=(name,)))
     await api.core.submit(SetTeam(name, body.gpus, api.core.catalog.cluster), key)
     team = api.state.teams[name]
-    unheard, _ = await asyncio.gather(api.core.names.announce(team), api.core.recovery.secure())
+    unheard = await api.core.names.spread(team)
     return replace(team_views(api.state, [name])[0], unheard=tuple(sorted(unheard)) or UNSET)
 
 

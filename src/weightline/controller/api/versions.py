@@ -95,8 +95,8 @@ class ForceQuery(views.Body):
 async def retire_version(api: Api, version: str, query: ForceQuery, key: str | None) -> VersionView:
     """Refuse new starts of a version, in every site. Running ones stay.
 
-    Unless `force` is set, it is refused while a deployment needs the version to replace replicas, or while a
-    trusted site cannot be asked.
+    Unless `force` is set, it is refused while a deployment needs the version to replace replicas. While a
+    site is away it answers 503, and takes effect by itself once that site has consented.
     """
     final = partial(final_under, api, key, "retire", version, query)
     unheard = await purging.retire(api.core, version, query.force, key, final)
@@ -107,8 +107,8 @@ async def retire_version(api: Api, version: str, query: ForceQuery, key: str | N
 async def purge_version(api: Api, version: str, query: ForceQuery, key: str | None) -> views.Purged:
     """Delete from the origin those files of a retired version that no other version uses.
 
-    Unless `force` is set, every trusted site must consent, and the files stay while a cluster outside the
-    fleet has the version.
+    Unless `force` is set, every site must consent, as to a retirement, and the files stay while a cluster
+    outside the fleet has the version.
     """
     api.require_all_versions()
     final = partial(final_under, api, key, "purge", version, query)

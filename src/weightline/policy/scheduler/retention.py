@@ -9,7 +9,9 @@ from weightline.policy.retention import reason_to_keep, tags_in
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.sites.upheavals import known_here
 from weightline.policy.state import CatalogState
+from weightline.records.catalog import Deletion
 from weightline.records.commands import NoteCleared, SetRetention
+from weightline.records.consents import Proposal
 from weightline.records.names import version_of
 from weightline.records.ordering import place_after
 from weightline.records.reasons import Code, WeightlineError
@@ -63,6 +65,9 @@ def note_cleared(cache: SchedulerCache, command: NoteCleared) -> None:
     for version in map(cache.state.versions.get, command.versions):
         if version and version.uncleared:
             cache.write(replace(version, uncleared=False))
+    for proposal in map(cache.state.proposals.get, command.versions):
+        if proposal and proposal.is_carried:
+            cache.write(Deletion(Proposal, proposal.name))
 
 
 def note_end(cache: SchedulerCache, ended: Start) -> None:

@@ -5,19 +5,20 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from weightline.policy.scheduler import retention, versions
+from weightline.policy.scheduler import proposals, versions
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.sites.places import may_hold
 from weightline.policy.sites.quorum import scopes_of
 from weightline.records.catalog import Deletion
-from weightline.records.commands import GiveConsent, HearRulings, PurgeVersion, RetireVersion
+from weightline.records.commands import HearRulings, PurgeVersion, RetireVersion
+from weightline.records.consents import Consent
 from weightline.records.reasons import WeightlineError
-from weightline.records.rulings import MOST_RULINGS, Consent, Fact, Ruling, Taken, with_revocations
+from weightline.records.rulings import MOST_RULINGS, Fact, Ruling, Taken, with_revocations
 from weightline.records.sites import Site
 from weightline.records.versions import Version
 
 CONSENT_S = 15.0
-"""A consent lapses after this long, so that a site which dies while it asks leaves nothing blocked."""
+"""A brief consent lapses after this long, since its asker will not say how a try has ended."""
 
 
 class Rulings:
@@ -35,15 +36,6 @@ class Rulings:
         cache.listen(Consent, self._consent_changed)
         cache.listen(Site, self._site_changed)
 
-    def consent(self, command: GiveConsent) -> None:
-        """Consent to a purge needs no record, since nothing can begin to use a retired version."""
-        cache, name = self._cache, command.version
-        if command.rule:
-            retention.refuse_if_spared(cache, name, command.rule)
-        (versions.refuse_to_purge if command.purge else versions.refuse_to_retire)(cache, name)
-        if not command.purge:
-            cache.write(Consent(command.motion, name, bool(command.rule)))
-
     def hear(self, command: HearRulings) -> None:
         cache = self._cache
         for ruling in command.rulings:
@@ -52,6 +44,8 @@ class Rulings:
                 self._obey(ruling.name)
         for fact in with_revocations(command.facts, cache.state.tokens, scopes_of(cache.state.sites)):
             self._record(fact)
+        for consent in command.consents:
+            proposals.record_consent(cache, consent)
         if command.motion in cache.state.consents:
             cache.write(Deletion(Consent, command.motion))
 
@@ -59,6 +53,7 @@ class Rulings:
         cache = self._cache
         for motion in [motion for motion, at_s in self._lapses_s.items() if at_s <= cache.working_s]:
             cache.write(Deletion(Consent, motion))
+        proposals.sweep(cache)
         for name in list(self._unmet):
             self._obey(name)
         if len(cache.state.sites) > 1 and not cache.is_guest:
@@ -96,9 +91,9 @@ class Rulings:
                 self._unmet.pop(record.name, None)
 
     def _consent_changed(self, old: Consent | None, new: Consent | None) -> None:
-        if new:
+        if new and not new.asker:
             self._lapses_s[new.name] = self._cache.working_s + CONSENT_S
-        elif old:
+        elif old and not old.asker:
             del self._lapses_s[old.name]
 
     def _site_changed(self, old: Site | None, new: Site | None) -> None:

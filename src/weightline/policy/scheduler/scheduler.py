@@ -13,9 +13,10 @@ from weightline.policy.fanout import Fanout
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler import (
     deletions,
-    imports,
     machines,
+    markers,
     membership,
+    proposals,
     promotions,
     retention,
     roles,
@@ -343,11 +344,17 @@ class Scheduler:
             case commands.PurgeVersion():
                 versions.purge(cache, command)
             case commands.GiveConsent():
-                self._rulings.consent(command)
+                proposals.give_consent(cache, command)
+            case commands.Propose():
+                proposals.propose(cache, command)
+            case commands.Tally():
+                proposals.tally(cache, command)
+            case commands.LetStand():
+                pass
             case commands.HearRulings():
                 self._rulings.hear(command)
             case commands.MarkImport() | commands.EndMarks() | commands.BeginRound() | commands.NotePulse():
-                imports.apply(cache, command)
+                markers.apply(cache, command)
             case commands.SetRetention():
                 retention.set_rule(cache, command)
             case commands.SetTeam():

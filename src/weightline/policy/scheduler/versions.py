@@ -2,14 +2,15 @@
 
 from msgspec.structs import replace
 
-from weightline.policy.imports import is_unmarked, round_of
+from weightline.policy.markers import is_unmarked, round_of
 from weightline.policy.needs import BARS_PURGING, BARS_RETIRING, Use, needs_for, unheard_machine
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.promotions import refuse_save_in
 from weightline.policy.scheduler.retention import refuse_if_spared
+from weightline.policy.sites.consents import asker_of, consents_to
 from weightline.policy.sites.places import may_hold, not_allowed, unknown_version
-from weightline.records.catalog import AWAITING_FACTS
+from weightline.records.catalog import AWAITING_FACTS, Deletion
 from weightline.records.commands import (
     PurgeVersion,
     RecordDamage,
@@ -18,6 +19,7 @@ from weightline.records.commands import (
     SaveVersion,
     WarmVersion,
 )
+from weightline.records.consents import Consent, Proposal
 from weightline.records.imports import ImportMark
 from weightline.records.mirrors import Mirror
 from weightline.records.names import version_of
@@ -177,8 +179,16 @@ def purge(cache: SchedulerCache, command: PurgeVersion) -> None:
 
 def rule(cache: SchedulerCache, ruling: Ruling) -> None:
     known = cache.state.rulings.get(ruling.name)
-    if (merged := ruling.merged(known)) != known:
-        cache.write(merged)
+    if (merged := ruling.merged(known)) == known:
+        return
+    cache.write(merged)
+    if merged.binding:
+        for consent in [each for each in cache.state.consents.values() if each.version == ruling.name]:
+            cache.write(Deletion(Consent, consent.name))
+    proposal = cache.state.proposals.get(ruling.name)
+    is_met = merged.purged if proposal and (proposal.purge or proposal.rule) else merged.binding
+    if proposal and is_met and not proposal.is_carried:
+        cache.write(Deletion(Proposal, ruling.name))
 
 
 def refuse_to_retire(cache: SchedulerCache, version: str) -> None:
@@ -222,25 +232,20 @@ def _refuse_if_needed(
 def refuse_if_retired(cache: SchedulerCache, spec: StartSpec) -> None:
     if reason := cache.retirement(spec):
         raise WeightlineError.of(reason)
-    refuse_under_consent(cache, spec, only_by_rule=False)
+    refuse_under_consent(cache, spec)
 
 
-def refuse_under_consent(cache: SchedulerCache, spec: StartSpec, only_by_rule: bool = True) -> None:
-    """An operator may retire a version that has starts, but a rule may not."""
+def refuse_under_consent(cache: SchedulerCache, spec: StartSpec) -> None:
     if cache.state.deleted_deployments.awaits_facts:
         raise WeightlineError.of(AWAITING_FACTS)
     for name in map(version_of, spec.versions):
         if is_unmarked(cache.state, name) and not cache.retirement(spec):
-            message = f"this site has yet to record that it uses {name}; retry in a moment"
+            message = f"this site must reach a store to end its upgrade before it uses {name}; retry"
             raise WeightlineError(Code.OVERLOADED, message, "import_failed")
-    for consent in cache.state.consents.values():
-        if (consent.by_rule or not only_by_rule) and consent.version in map(version_of, spec.versions):
-            raise WeightlineError.of(being_retired(consent.version))
-
-
-def being_retired(name: str) -> Reason:
-    message = f"the sites are deciding whether to retire {name}; retry in a moment"
-    return Reason(Code.OVERLOADED, message, "being_retired")
+        for consent in consents_to(cache.state, name):
+            asker = f"site {asker_of(consent)}" if consent.asker else "another site"
+            message = f"{asker} has asked to retire {name}, and that stands unless some site needs it"
+            raise WeightlineError(Code.OVERLOADED, message, "being_retired")
 
 
 def require_retired(version: Version) -> None:

@@ -69,6 +69,7 @@ def _shelf_of(name: str) -> int:
 
 
 def _checksum(record: Ruling | Fact) -> int:
-    # Sites of 0.8.0 must get the same sum for a saved name, or they would be sent every name again and again.
-    fields = astuple(record)[:-1] if type(record) is Taken and not record.tentative else astuple(record)
+    # Sites of 0.9.0 must get the same sums, or they would be sent every record again and again.
+    is_shorter = type(record) is Ruling or (type(record) is Taken and not record.tentative)
+    fields = astuple(record)[:-1] if is_shorter else astuple(record)
     return int.from_bytes(blake2b(msgpack.encode(fields), digest_size=8).digest())

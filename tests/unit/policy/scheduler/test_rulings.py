@@ -6,12 +6,14 @@ from msgspec.structs import replace
 from tests.support.policy.scheduling import Fleet, manifest
 from weightline.policy.scheduler.rulings import CONSENT_S
 from weightline.records import commands
+from weightline.records.consents import Proposal
 from weightline.records.deployments import RollLimits
 from weightline.records.machines import Inventory, Node
 from weightline.records.pods import PodAccess, PodRequest
+from weightline.records.reasons import Code, Reason
 from weightline.records.rulings import Ruling
 from weightline.records.sites import Site
-from weightline.records.starts import Owner, StartSpec, State
+from weightline.records.starts import Owner, StartSpec
 from weightline.records.versions import Damage, Terms
 
 SCALE = commands.SetDeployment("chat", StartSpec("m:1"), 1, RollLimits(drain_s=0))
@@ -29,18 +31,18 @@ def hear(fleet: Fleet, name: str = "m:1", **ruling: bool) -> None:
     assert not fleet.submit(commands.HearRulings((Ruling(name, **ruling),))).refusal
 
 
-def test_a_consent_holds_off_deployments_until_its_motion_ends_but_no_start():
+def test_a_consent_holds_off_deployments_and_starts_until_its_motion_ends():
     fleet = site()
     fleet.submit(CONSENT)
     fleet.submit(commands.HearRulings((), "another motion"))
     assert fleet.submit(SCALE).refusal.cause == "being_retired"
-    assert fleet.start("m:1")[0].state is State.QUEUED
+    assert fleet.submit(commands.CreateStarts("key", StartSpec("m:1"), 1)).refusal.cause == "being_retired"
     fleet.submit(commands.HearRulings((), "motion"))
     assert fleet.submit(SCALE).refusal is None
     assert fleet.submit(CONSENT).refusal.cause == "version_in_use"
 
 
-def test_an_abandoned_consent_outlasts_a_leader_and_then_lapses():
+def test_an_abandoned_brief_consent_outlasts_a_leader_and_then_lapses():
     fleet = site()
     fleet.submit(CONSENT)
     fleet.fail_over()
@@ -48,6 +50,41 @@ def test_an_abandoned_consent_outlasts_a_leader_and_then_lapses():
     assert fleet.submit(SCALE).refusal.cause == "being_retired"
     fleet.run(3)
     assert fleet.submit(SCALE).refusal is None
+
+
+def test_a_standing_consent_never_lapses_and_no_late_message_undoes_its_end():
+    fleet, (first, second) = site(), (Proposal("m:1", (1, n), 0.0).consent_for("f/oslo/0") for n in (1, 2))
+    fleet.submit(give := commands.GiveConsent("m:1", "", standing=first))
+    fleet.fail_over()
+    fleet.run(4 * CONSENT_S)
+    assert "site oslo has asked" in fleet.submit(SCALE).refusal.message
+    fleet.submit(end := commands.HearRulings((), consents=(first.as_ended(),)))
+    assert fleet.submit(give).refusal and not fleet.catalog.consents_by_version
+    assert not fleet.submit(commands.GiveConsent("m:1", "", standing=second)).refusal
+    fleet.submit(end)
+    assert fleet.submit(SCALE).refusal.cause == "being_retired"
+    hear(fleet, binding=True)
+    assert not fleet.catalog.consents
+
+
+def test_a_proposal_needs_the_word_of_each_present_tenure_and_counts_no_tally_of_another():
+    def tally(*agreed: str, **more: object) -> bool:
+        number = more.pop("number", fleet.catalog.proposals["m:1"].number)
+        assert not fleet.submit(commands.Tally("m:1", number, frozenset(agreed), **more)).refusal
+        return fleet.catalog.versions["m:1"].retired
+
+    fleet = site()
+    own = fleet.catalog.sites["ohio"]
+    fleet.submit(commands.MergeSites((own, Site("oslo"), Site("paris"))))
+    fleet.submit(commands.Propose("m:1"))
+    earlier = fleet.catalog.proposals["m:1"].number
+    assert not tally("oslo.0", refusal=Reason(Code.CONFLICT, "no")) and not tally("oslo.0", "paris.0")
+    fleet.submit(commands.Propose("m:1"))
+    assert not tally("oslo.0", "paris.0", number=earlier)
+    assert not tally(briefly=frozenset(["paris.0"])) and not tally("oslo.0")
+    fleet.submit(commands.MergeSites((own, Site("oslo", tenure=1))))
+    assert not tally("paris.0") and tally("oslo.1")
+    assert fleet.catalog.rulings["m:1"].consented and not fleet.catalog.proposals
 
 
 def test_a_late_ruling_waits_for_the_deployment_and_a_purge_for_its_servers():
