@@ -21,11 +21,12 @@ from weightline.records.commands import MarkImport
 from weightline.records.levels import CONSENTS_LEVEL
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.rulings import Ruling
-from weightline.sites.calls import Call
+from weightline.sites.calls import NAMELESS, Call
 from weightline.sites.names import ORIGIN_ALONE_S, WAIT_S
 
 LOOK_S = 0.5
 RETRY_S = 3.0
+DELETE_AGAIN_S = 60.0
 
 
 class Wanted(Data):
@@ -44,21 +45,22 @@ class Markers:
         core.sites.serve(LEND, lambda _, wanted: self._lend(wanted.version))
 
     async def run(self) -> None:
-        core, is_due = self._core, False
+        core, are_deleted = self._core, False
         while True:
             await asyncio.sleep(LOOK_S)
-            if core.sites.home.leads and not core.catalog.recovering:
-                try:
-                    if present := round_of(self._state):
-                        is_due = True
-                        await self._withdraw(present.name)
-                    elif is_due and core.catalog.format >= CONSENTS_LEVEL:
-                        await core.recovery.secure()
-                        await in_parallel(Ledger.delete, map(self._ledger, core.stores.every))
-                        is_due = False
-                except Exception as error:  # Nothing that a store answers may stop the controller.
-                    log.info("cannot withdraw this site's usage markers yet: %r", error)
-                    await asyncio.sleep(RETRY_S)
+            if not (core.sites.home.leads and core.names.are_shared) or core.catalog.recovering:
+                continue
+            try:
+                if present := round_of(self._state):
+                    are_deleted = False
+                    await self._withdraw(present.name)
+                elif not are_deleted and core.catalog.format >= CONSENTS_LEVEL and self._had_markers():
+                    await core.recovery.secure()
+                    await in_parallel(Ledger.delete, map(self._ledger, core.stores.every))
+                    are_deleted = True
+            except Exception as error:  # Nothing that a store answers may stop the controller.
+                log.info("cannot withdraw this site's usage markers yet: %r", error)
+                await asyncio.sleep(RETRY_S if round_of(self._state) else DELETE_AGAIN_S)
 
     async def free(self, versions: Iterable[str]) -> None:
         """For a use before they are withdrawn, or while a controller of 0.9.0 leads and keeps them up."""
@@ -72,8 +74,11 @@ class Markers:
     async def precede_recovery(self) -> None:
         """The lost catalog may have been barred from versions of which this one has not heard."""
         core = self._core
-        if core.catalog.recovering and core.recovery.facts.import_round and core.names.are_shared:
+        if core.catalog.recovering and core.names.are_shared and self._had_markers():
             await self._void([core.origin])
+
+    def _had_markers(self) -> bool:
+        return bool(self._core.recovery.facts.import_round) and not self._core.names.is_guest
 
     async def _free(self, name: str) -> None:
         try:
@@ -106,7 +111,7 @@ class Markers:
         await core.names.hearsay.record_rulings(each for each in rulings if each.binding)
 
     def _ledger(self, store: Origin) -> Ledger:
-        return Ledger(store, seat_of(self._core.sites.me) if self._core.sites.me else "")
+        return Ledger(store, seat_of(self._core.sites.me or NAMELESS))
 
     async def _lend(self, name: str) -> bool | Ruling:
         """For a site of 0.9.0 that reaches no store. It needs no marker: see `Assent.borrowers`."""

@@ -40,6 +40,8 @@ from weightline.sites.peers import listed, nearest_trusted
 
 MOST_AT_ONCE = 64
 _MOST_NOTICES = 5
+_LONGEST_REFUSAL = 2_000
+"""It is committed, and a guest may have written it."""
 
 
 class Told(NamedTuple):
@@ -182,7 +184,8 @@ class Proposals:
         refusal = None
         if refusals:
             site = min(refusals)
-            refusal = Reason(Code.CONFLICT, f"in site {site}, {refusals[site].message}", "version_in_use")
+            why = refusals[site].message[:_LONGEST_REFUSAL]
+            refusal = Reason(Code.CONFLICT, f"in site {site}, {why}", "version_in_use")
         if refusal or briefly or not (rest and agreed <= proposal.agreed):
             await self._core.submit(Tally(name, proposal.number, agreed, briefly, refusal))
         if older and not proposal.purge:

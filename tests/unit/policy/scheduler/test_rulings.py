@@ -5,16 +5,18 @@ from msgspec.structs import replace
 
 from tests.support.policy.scheduling import Fleet, manifest
 from weightline.policy.scheduler.rulings import CONSENT_S
+from weightline.policy.sites.quorum import seat_of
 from weightline.records import commands
 from weightline.records.consents import Proposal
 from weightline.records.deployments import RollLimits
+from weightline.records.imports import ImportRound
 from weightline.records.machines import Inventory, Node
 from weightline.records.pods import PodAccess, PodRequest
 from weightline.records.reasons import Code, Reason
 from weightline.records.rulings import Ruling
 from weightline.records.sites import Site
 from weightline.records.starts import Owner, StartSpec
-from weightline.records.versions import Damage, Terms
+from weightline.records.versions import Claimant, Damage, Terms
 
 SCALE = commands.SetDeployment("chat", StartSpec("m:1"), 1, RollLimits(drain_s=0))
 CONSENT = commands.GiveConsent("m:1", "motion")
@@ -85,6 +87,18 @@ def test_a_proposal_needs_the_word_of_each_present_tenure_and_counts_no_tally_of
     fleet.submit(commands.MergeSites((own, Site("oslo", tenure=1))))
     assert not tally("paris.0") and tally("oslo.1")
     assert fleet.catalog.rulings["m:1"].consented and not fleet.catalog.proposals
+
+
+def test_a_site_uses_only_what_it_had_marked_until_it_has_withdrawn_its_markers():
+    fleet = site()
+    fleet.scheduler.state.apply(ImportRound(seat_of(fleet.catalog.sites["ohio"]), 0, 7))
+    fleet.submit(commands.SaveVersion(manifest("m:2"), 1, claimant=Claimant("c", site="oslo")))
+    start = commands.CreateStarts("key", StartSpec("m:2"), 1)
+    assert fleet.submit(SCALE).refusal is None and fleet.submit(start).refusal.cause == "import_failed"
+    fleet.submit(commands.MarkImport("m:2", 6, is_withdrawn=True))
+    assert fleet.submit(start).refusal.cause == "import_failed"
+    fleet.submit(commands.MarkImport("m:2", 7, is_withdrawn=True))
+    assert fleet.submit(start).refusal is None and not fleet.catalog.import_marks
 
 
 def test_a_late_ruling_waits_for_the_deployment_and_a_purge_for_its_servers():
