@@ -40,6 +40,10 @@ An upgraded site opens a round that never becomes whole, reads the rulings besid
 
 A site of 0.9.0 gives only consents that lapse. Those count in the turn in which they are given, and its consent to a rule's purge is asked for again after the ruling.
 
+## Answering a call that must wait
+
+A refusal must never take effect later, so such a call gets 503. At first it had the cause `site_unreachable`, which clients retry. On real processes `retire` then answered only after 9.9 s, and `purge`, which may take minutes, not at all. No simulation has a client. The cause is now `outcome_unknown`, at which clients of both releases stop.
+
 ## What it costs
 
 - A retirement or a purge waits for an absent site even if that never had the version.
@@ -53,3 +57,7 @@ It saves a write to the origin in front of each first start, and each site's wri
 ## The judge
 
 `tests/support/simulation/absences.py` keeps its own list of acknowledged deployments, Pods, retirements and refusals, with a guest, amid cuts, islands, power cuts, restores and rollbacks of the origin. `absence_stories.py` plays single orders to it, and `many_sites.py` a rule among 100 sites of which five are always away.
+
+On the code of 0.9.0 the stories show each of the five losses.
+
+Of 12 real sites that were 80 ms apart, two were cut off, and a rule was set over 20 tags. Two others were cut off before those came back. The 16 tags that nobody needed went 13 s after that. A backlog of 298 tags, in a site that was 200 ms from the stores, went 10 s after the absent site had returned.

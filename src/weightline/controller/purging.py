@@ -31,7 +31,7 @@ from weightline.records.commands import LetStand, NoteCleared, Propose, PurgeVer
 from weightline.records.deltas import all_stored
 from weightline.records.levels import CONSENTS_LEVEL, require_format
 from weightline.records.manifests import Manifest
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import OUTCOME_UNKNOWN, Code, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.versions import Version
 from weightline.records.views import Purged
@@ -116,6 +116,8 @@ async def purge(
             if not (name in state.rulings and state.rulings[name].binding):
                 await retire(core, name, force=False)
         await _propose(core, name, True, key, final)
+        if not _saved(core, name).purged:  # Another site has ruled it, and this one has yet to obey.
+            await core.submit(PurgeVersion(name))
     else:
         await core.submit(PurgeVersion(name, everywhere, force and everywhere), key)
     if not _saved(core, name).purged:
@@ -153,7 +155,8 @@ async def _propose(core: Purger, name: str, purging: bool, key: str | None, fina
             f"{name} is not {done} yet, for lack of the consent of {listed(sites)}{why}. The request stands, "
             "and takes effect by itself unless a site needs the version; --force overrules any site"
         )
-        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, "site_unreachable")
+        # With any other cause, a client would retry in silence for as long as a purge may take.
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, OUTCOME_UNKNOWN)
 
 
 async def keep_asking(core: Purger) -> None:

@@ -116,7 +116,11 @@ class Retainer:
             for (rule, view, _), problem in zip(looks, problems, strict=True):
                 gone = dict.fromkeys(filter(self._is_purged, view.due))
                 due = tuple(name for name in view.due if name not in gone)
-                problem = problem or (view.problem if due or not gone else None) or self._wait_of(rule)
+                problem = (
+                    problem
+                    or (view.problem if due or not gone else None)
+                    or _waiting_for(self._awaited(rule))
+                )
                 views.append(replace(view, purged=(*gone,), due=due, problem=problem))
             return views
 
@@ -197,12 +201,11 @@ class Retainer:
         found = map(self._state.proposals.get, self._state.tags.get(rule.name, ()))
         return [each for each in found if each and each.rule and each.is_open and not each.purge]
 
-    def _wait_of(self, rule: Retention) -> str | None:
+    def _awaited(self, rule: Retention) -> set[str]:
         found = map(self._state.proposals.get, self._state.tags.get(rule.name, ()))
-        sites = set[str]().union(
+        return set[str]().union(
             *(awaited(self._state.sites, each) for each in found if each and each.is_open)
         )
-        return _waiting_for(sites) if sites else None
 
     async def hear_gate(self, version: str) -> None:
         """Returns once the gate controller has said anew which versions Pods name, if any may name this."""
@@ -317,7 +320,7 @@ class Retainer:
         among = [*present, *of_guests]
         absent = {*trusted, *guests}.difference(among)
         obstacle = self._obstacle(heard, present, absent)
-        problem = obstacle or self._wait_of(rule) or (_waiting_for(absent) if due and absent else None)
+        problem = obstacle or _waiting_for(absent & (self._awaited(rule) or absent) if due else set())
         spared = {name: reason for name, reason in older.items() if reason}
         view = RetentionView(rule.name, rule.last, rule.used_within_s or None, (), due, spared, problem)
         return _Look(rule, view, None if obstacle else among)
@@ -394,5 +397,5 @@ class Retainer:
             self._claimed_at[version.name] = claim["last_modified"].timestamp()
 
 
-def _waiting_for(sites: set[str]) -> str:
-    return f"the tags that are due go once {listed(sites)} can be asked"
+def _waiting_for(sites: set[str]) -> str | None:
+    return f"the tags that are due go once {listed(sites)} can be asked" if sites else None

@@ -1,10 +1,13 @@
 """One set of names in a lab of sites: importing, consent, regions and guests."""
 
+import os
+
 import pytest
 
 from tests.support.clusters.local import eventually, sha256_of_files, weightline, weightline_json, write_model
 from tests.support.clusters.sites import MIXED, await_state, machines_of, refusal_of, run_in
 from weightline.client import State
+from weightline.lab.bench.origin_disk import OriginDisk
 from weightline.records.reasons import Code
 
 SIZES = {"a.bin": 300_000, "b.bin": 200_000}
@@ -80,12 +83,28 @@ def test_retiring_and_purging_wait_for_every_site(lab, at, tmp_path):
     run_in(at["ohio"], "old:2")
 
 
+def test_a_purge_says_for_whom_it_waits_and_ends_by_itself_once_that_site_is_heard(lab, at, tmp_path):
+    before = set(OriginDisk(lab.layout.disk("origin")).weights())
+    at["paris"].publish("waits:1", write_model(tmp_path, SIZES, seed=6), warm=0)
+    files = set(OriginDisk(lab.layout.disk("origin")).weights()) - before
+    assert files
+    at["paris"].retire("waits:1")
+    lab.fault("cut", "site:ohio")
+    refusal = refusal_of(at["paris"].purge, "waits:1")
+    assert refusal.cause == "outcome_unknown" and "site ohio" in refusal.message
+    assert [each.target for each in at["paris"].changes() if each.action == "purge"].count("waits:1") == 1
+    lab.fault("cut", "site:oslo")
+    lab.fault("heal", "site:ohio")
+    eventually(lambda: at["ohio"].get_version("waits:1").purged)
+    eventually(lambda: not any(map(os.path.exists, files)))
+
+
 def test_a_forced_retirement_binds_a_site_once_it_has_heard(lab, at, tmp_path):
     at["ohio"].publish("forced:1", write_model(tmp_path, SIZES, seed=4))
     run_in(at["ohio"], "forced:1")
     lab.fault("cut", "site:ohio")
     refusal = refusal_of(at["paris"].retire, "forced:1")
-    assert (refusal.code, refusal.cause) == (Code.CATALOG_UNAVAILABLE, "site_unreachable")
+    assert (refusal.code, refusal.cause) == (Code.CATALOG_UNAVAILABLE, "outcome_unknown")
     assert "site ohio" in refusal.message and "stands" in refusal.message
     assert weightline_json("retire", "forced:1", "--force", cluster=lab)["unheard"] == ["ohio"]
     run_in(at["ohio"], "forced:1")
