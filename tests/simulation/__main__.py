@@ -68,7 +68,7 @@ def main() -> None:
         ("--disasters", simulate_disasters, "simulate restores, drills and takeovers on a shared origin"),
         ("--names", simulate_names, "simulate sites that save, retire and purge the same names"),
         ("--mirrors", simulate_mirrors, "simulate the same with a mirror, while both stores lose files"),
-        ("--elections", simulate_elections, "simulate rival promotions with no force, beside publishes"),
+        ("--elections", simulate_elections, "simulate rival promotions beside publishes"),
         ("--promotions", simulate_promotions, "simulate the promotion of a mirror while a site is cut off"),
         ("--set-back", simulate_set_back, "simulate an origin that is restored while sites are apart"),
         ("--summaries", simulate_summaries, "simulate what sites hear of each other as leaders change"),

@@ -47,9 +47,29 @@ def test_the_simulation_of_promotions_notices(invariant):
     assert any(f"AssertionError: {invariant}" in failures for _, failures in runs)
 
 
+BREAKAGES_OF_THE_VOTE = {
+    "an epoch has two origins": """
+from weightline.controller import election
+election.is_majority = election.is_quorum = lambda *_: True
+""",
+    "the origin lacks an acknowledged version": """
+from weightline.controller.election import Election
+canvass = Election._canvass
+Election._canvass = lambda self, asked, check: canvass(self, asked, None if asked.is_binding else check)
+""",
+}
+
+
 def test_each_epoch_has_one_origin_and_that_has_every_acknowledged_version():
     counts, failures = run("--elections", "--seeds", 4)
     assert "failures" not in counts, failures
+
+
+@pytest.mark.parametrize("invariant", BREAKAGES_OF_THE_VOTE)
+def test_the_simulation_of_elections_notices(invariant):
+    before = BREAKAGES_OF_THE_VOTE[invariant]
+    runs = (run("--elections", "--first", first, "--seeds", 1, before=before) for first in range(16))
+    assert any(f"AssertionError: {invariant}" in failures for _, failures in runs)
 
 
 @pytest.mark.parametrize("story", STORIES)

@@ -1,4 +1,4 @@
-"""Operators in several sites promote rival mirrors with no force, while publishers save and the origin flaps.
+"""Operators in several sites promote rival mirrors, while publishers save and the origin flaps.
 
 Publishers write only to the store that their site calls the origin, so the product alone fills the others.
 The judge reads the stores' objects and the catalogs.
@@ -79,27 +79,35 @@ class Elections(WithMirror):
         await asyncio.sleep(15)
 
     async def _contest(self) -> None:
+        """With force nobody saves meanwhile, so that the filled mirrors lack nothing even then."""
         rng, origin, self.is_over = self.rng, self.origin, False
+        hangs, force, awaits_bid = (rng.random() < share for share in (0.7, 0.3, 0.6))
         for store in self.by_url.values():
             store.delay_s = partial(float, 0.002 if store is origin else rng.choice([0.002, 0.1, 0.3]))
-        origin.is_away = True
+
+        def take_away(is_gone: bool) -> None:
+            origin.is_away, origin.is_cut_off = is_gone, lambda: is_gone and hangs
 
         async def operate(site: SimulatedSite, name: str) -> None:
             await asyncio.sleep(rng.choice([0.01, 0.01, 0.1, 2]))
-            await self._promote(site, name)
+            await self._promote(site, name, force)
+
+        async def publish(site: SimulatedSite) -> None:
+            with suppress(WeightlineError):
+                await self._save(site, f"m:{next(self.tags)}")
 
         async def flap() -> None:
-            while not self.is_over:
-                await asyncio.sleep(rng.uniform(0.2, 4))
-                origin.is_away = False
-                await asyncio.sleep(rng.uniform(0.1, 0.5))
-                origin.is_away = True
-
-        async def publish() -> None:
-            while not self.is_over:
-                with suppress(WeightlineError):
-                    await self._save(rng.choice(self.sites), f"m:{next(self.tags)}")
-                await asyncio.sleep(0.1)
+            """The origin is back for a moment, in which each site tries to save."""
+            publishing = []
+            while not (self.is_over or force):
+                while awaits_bid and not (self.is_over or any(site.state.bids for site in self.sites)):
+                    await asyncio.sleep(0.05)
+                await asyncio.sleep(rng.uniform(0.1, 1) if awaits_bid else rng.uniform(0.2, 8))
+                take_away(False)
+                publishing += [asyncio.create_task(publish(site)) for site in self.sites]
+                await asyncio.sleep(rng.uniform(0.05, 0.3))
+                take_away(True)
+            await asyncio.gather(*publishing)
 
         async def disturb() -> None:
             await asyncio.sleep(rng.choice([0, rng.uniform(0, 3)]))
@@ -115,17 +123,19 @@ class Elections(WithMirror):
             elif fault == "mirror away":
                 self.by_url[f"s3://{rng.choice(self._candidates())}"].is_away = True
 
-        troubles = asyncio.gather(disturb(), publish(), *([flap()] if rng.random() < 0.7 else []))
+        take_away(True)
+        troubles = asyncio.gather(disturb(), flap())
         sites, rivals = cycle(rng.sample(self.sites, len(self.sites))), cycle(self._candidates()[:2])
         await asyncio.gather(*(operate(next(sites), next(rivals)) for _ in range(rng.choice([1, 2, 3, 3]))))
         await asyncio.sleep(1)
         self.is_over = True
         await troubles
+        take_away(False)
 
-    async def _promote(self, site: SimulatedSite, name: str, must: bool = False) -> None:
+    async def _promote(self, site: SimulatedSite, name: str, force: bool = False, must: bool = False) -> None:
         self.may_win[name] += 1
         try:
-            view = await site.call(lambda api: calls.promote_mirror(api, name, ForceQuery(False)))
+            view = await site.call(lambda api: calls.promote_mirror(api, name, ForceQuery(force)))
         except WeightlineError as error:
             assert not must, f"a promotion is refused with no cause: {error}"
             self.may_win[name] -= error.reason.cause == "not_promoted"
