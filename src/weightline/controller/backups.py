@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Container, Iterator, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, closing
 from functools import partial
 from itertools import groupby
 from pathlib import Path
@@ -13,7 +13,7 @@ from weightline.controller.basics import Basics
 from weightline.net.pki.authority import Authority
 from weightline.origin import backups
 from weightline.origin.backups import Backup, Label, Listings
-from weightline.origin.every_store import Failures, Writers, ask_each, name_of, outcome_of
+from weightline.origin.every_store import Failures, StoreTasks, ask_each, name_of, outcome_of
 from weightline.origin.store import Origin
 from weightline.records.backups import OWN_BACKUPS_LEVEL, OwnBackups, Stamp
 from weightline.records.commands import RecordStores
@@ -62,7 +62,7 @@ class Backups:
         self._newest: Label | None = None
         self._needed_since: float | None = None
         self._problem = ""
-        self._writers = Writers()
+        self._writers = StoreTasks()
         self._behind_since: dict[Origin, float] = {}
         """The stores that were not seen to have the newest backup."""
 
@@ -91,7 +91,7 @@ class Backups:
     async def run(self) -> None:
         while not self._catalog.loaded:
             await asyncio.sleep(_START_S)
-        try:
+        with closing(self._writers):
             while True:
                 try:
                     await self.look()
@@ -100,8 +100,6 @@ class Backups:
                     self._problem = str(error) or repr(error)
                     log.warning("cannot back up the catalog: %s", self._problem)
                 await asyncio.sleep(self._every_s / LOOKS_A_PERIOD)
-        finally:
-            self._writers.stop()
 
     async def look(self) -> None:
         """Takes a backup if one is due. A series gets its first at the second look, once it has settled."""

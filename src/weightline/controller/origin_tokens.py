@@ -13,9 +13,11 @@ from weightline.common.config import OriginAccess
 from weightline.common.waiting import within
 from weightline.net.pki.tokens import tokens_in
 from weightline.origin.bucket import FEW_KEYS, Bucket
+from weightline.origin.every_store import ask_each
 from weightline.origin.listing import exists
 from weightline.origin.machine_tokens import REVOKED, machine_token, revocation_key
 from weightline.origin.passes import holder_of, pass_for
+from weightline.origin.store import Origin
 from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.policy.sites.membership import own_site
@@ -23,11 +25,13 @@ from weightline.policy.sites.quorum import seats_apart
 from weightline.policy.state import Transition
 from weightline.records.joining import DAY_S
 from weightline.records.machines import Enrolment
+from weightline.records.mirrors import FIRST_NAME, SECOND_FOLDER, Mirror
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.teams import NamedToken
 
 RETRY_S = 1.0
+IDLE_S = 10.0
 COMPARE_EVERY_S = 60.0
 """The origin's folder may have been put back from a backup that lacks a revocation. Then it lacks one of
 the latest or the mark of the last comparison, so the whole lists are compared only daily."""
@@ -110,15 +114,20 @@ class OriginTokens:
     async def _tell_origin(self) -> None:
         self._revoked = self._revoked - self.lapsed()
         if (revoked := set(self._revoked)) or self.lapsed():
-            mirrors = (each.bucket for each in self._stores.mirrors if each.bucket.access.token_file)
-            own = self._stores.origin.bucket, *mirrors
-            # One store that is away must not keep the others from hearing of it.
-            for failure in await asyncio.gather(
-                *(self._tell(each, revoked) for each in own), return_exceptions=True
-            ):
-                if failure:
-                    raise failure
+            stores = [self._stores.origin, *(e for e in self._stores.mirrors if e.bucket.access.token_file)]
+            (_, failures), _ = await asyncio.gather(
+                ask_each(stores, lambda store: self._tell(store.bucket, revoked)),
+                ask_each(self._idle_folder(stores), lambda store: self._tell(store.bucket, revoked), IDLE_S),
+            )
+            if failures:
+                raise next(iter(failures.values()))
             self._is_behind = self._changed.is_set()
+
+    def _idle_folder(self, in_use: list[Origin]) -> list[Origin]:
+        """The origin may still serve a second folder that was a mirror. With none, it answers 404."""
+        url = in_use[0].bucket.access.url.rstrip("/").removesuffix(SECOND_FOLDER) + SECOND_FOLDER
+        is_idle = in_use[0].bucket.access.token_file and all(each.bucket.access.url != url for each in in_use)
+        return [self._stores.open(Mirror(FIRST_NAME, url))] if is_idle else []
 
     async def _tell(self, bucket: Bucket, revoked: set[str]) -> None:
         told = self._told.get(url := bucket.access.url)

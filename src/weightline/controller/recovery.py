@@ -2,10 +2,10 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import closing, suppress
 from datetime import UTC, datetime
-from functools import reduce
+from functools import partial, reduce
 from itertools import filterfalse, islice
 from time import monotonic
 
@@ -26,6 +26,7 @@ from weightline.etcd.lasting import Cordon, Detached, Finding, Kept, Lasting, Se
 from weightline.etcd.restored_deployments import late_recalls
 from weightline.origin import neighbours
 from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.every_store import StoreTasks, ask_each
 from weightline.origin.layout import Claim
 from weightline.origin.listing import leave_witness
 from weightline.origin.marks import Follower
@@ -65,6 +66,7 @@ _DRILL_LOOKS_S = 10.0
 _SECURE_S = 4.0
 _TRY_S = 2.0
 _MIRRORS_S = 1.0
+_OPTIONAL_S = 5.0
 _SECURE_TRIES = 3
 _MOST_PROOFS = 1_000
 _DRILL_NOTICE = (
@@ -131,14 +133,23 @@ class Recovery:
         )
 
     async def lists_at_origin(
-        self, clusters: Collection[str] | None = None, but: Collection[str] = (), origin: Origin | None = None
+        self, clusters: Collection[str] | None = None, but: Collection[str] = ()
     ) -> dict[str, Lasting]:
-        return await self._lists.at((origin or self._stores.origin).bucket).read(clusters, but)
+        return await self._lists.at(self._stores.origin.bucket).read(clusters, but)
+
+    async def lists_in(
+        self, stores: Sequence[Origin], clusters: Collection[str] | None = None, optional: bool = False
+    ) -> dict[str, Lasting]:
+        """Merged, since any store may have been put back. Unless they are `optional`, all must answer."""
+        limit_s = _OPTIONAL_S if optional else None
+        found, failures = await ask_each(stores, lambda s: self._lists.at(s.bucket).read(clusters), limit_s)
+        if failures and not optional:
+            raise next(iter(failures.values()))
+        return merged_lists(*found.values())
 
     async def facts_in(self, store: Origin) -> Lasting:
         """This cluster's, as that store has them."""
-        cluster = self._catalog.cluster
-        return (await self._lists.at(store.bucket).read([cluster])).get(cluster, Lasting())
+        return (await self.lists_in([store], [cluster := self._catalog.cluster])).get(cluster, Lasting())
 
     def has_listed_rulings(self) -> bool:
         """Whether the catalog has all that are in its lists at the origin. One on old disks may not."""
@@ -357,10 +368,10 @@ class Recovery:
                 # Whoever names one of the others finishes its vote.
                 beyond = [each for each in beyond if each.is_settled]
             is_own = self._judge_of_claims(facts, inherited)
-            await self._save(own := [*filter(is_own, beyond)], await self._with_rulings(facts, own))
+            await self._save(own := [*filter(is_own, beyond)], await self._with_rulings(facts, own, stores))
             foreign = [*filterfalse(is_own, beyond)]
             if of_all:
-                await self._adopt(foreign)
+                await self._adopt(foreign, stores)
             await self._repeat(self._lost(facts))
             self.remember(facts)
             has_learnt = _ids(self._mirrors_to_ask()) - _ids(mirrors) or self._follower() != follower
@@ -442,11 +453,11 @@ class Recovery:
         known = self.facts.merged(Lasting(mirrors=dict(self._catalog.state.mirrors))).mirrors
         return list(known.values()) if self._catalog.recovering and not self._is_guest else []
 
-    async def _with_rulings(self, facts: Lasting, versions: list[Saved]) -> Lasting:
+    async def _with_rulings(self, facts: Lasting, versions: list[Saved], stores: list[Origin]) -> Lasting:
         """An import leaves its note at the origin first, and may have ended before it heard of a ruling."""
         if not (shares_names(self._sites) and any(each.claim.cluster != facts.cluster for each in versions)):
             return facts
-        ruled = ruled_by_others(self._sites, (await self.lists_at_origin()).values())
+        ruled = ruled_by_others(self._sites, (await self.lists_in(stores)).values())
         return replace(facts, retired=facts.retired | {name for name, each in ruled if each.binding})
 
     def _judge_of_claims(self, facts: Lasting, inherited: set[str]) -> Callable[[Saved], bool]:
@@ -495,24 +506,19 @@ class Recovery:
         """This cluster's, and those of the predecessors that it has yet to inherit.
 
         A predecessor may have come back to life, so it has no say in the versions that the catalog has.
-        The exception is a takeover that has read only the list at an origin which was replaced.
+        The exception is a takeover that still awaits its facts, since a store may have been silent.
         """
         cluster = self._catalog.cluster
         facts = self.facts.merged(Lasting(cluster, predecessors=self._catalog.predecessors))
         facts = reduce(Lasting.merged, await in_parallel(self.facts_in, stores), facts)
-        was_misled = self._stores.promoted and self._catalog.state.deleted_deployments.awaits_facts
+        is_awaited = self._catalog.state.deleted_deployments.awaits_facts
         if unread := facts.predecessors - await self._inherited():
-            for each in (await self.lists_at_origin(unread)).values():
+            for each in (await self.lists_in(stores, unread)).values():
                 saved = self._catalog.state.versions
-                retired = each.retired if was_misled else each.retired.difference(saved)
-                purged = each.purged.difference(saved)
-                theirs = replace(
-                    each.without_keys(),
-                    revoked=frozenset(),
-                    lapsed=frozenset(),
-                    retired=retired,
-                    purged=purged,
-                )
+                theirs = replace(each.without_keys(), purged=each.purged.difference(saved))
+                if not is_awaited:
+                    retired = each.retired.difference(saved)
+                    theirs = replace(theirs, revoked=frozenset(), lapsed=frozenset(), retired=retired)
                 places = {name: at for name, at in each.places.items() if name not in saved}
                 facts = facts.merged(replace(theirs, settings={}, detached={}, cordons={}, places=places))
         return facts
@@ -532,9 +538,9 @@ class Recovery:
                 save = replace(save, taken_in_at=latest[name.rpartition(":")[0]])
             await self._submitter.submit(save)
 
-    async def _adopt(self, foreign: list[Saved]) -> None:
+    async def _adopt(self, foreign: list[Saved], stores: list[Origin]) -> None:
         """Saves other clusters' versions, as retired if any cluster has retired them."""
-        retired = frozenset[str]().union(*(each.retired for each in (await self.lists_at_origin()).values()))
+        retired = frozenset[str]().union(*(each.retired for each in (await self.lists_in(stores)).values()))
         names = [each.claim.manifest.version for each in foreign]
         whole = await in_parallel(
             lambda name: self._stores.origin.note_saved(name, self._catalog.cluster), names
@@ -570,19 +576,26 @@ class Recovery:
 
     async def _recall_from_outside(self) -> None:
         """A guest's restore does not wait for other sites, and any controller's folder may be new or old."""
-        catalog, done = self._catalog, None
-        while True:
-            await asyncio.sleep(RETRY_S)
-            occasion = catalog.generation, shares_names(self._sites), len(catalog.state.sites) > 1
-            if occasion != done and catalog.loaded:
-                with suppress(WeightlineError, Gone):
-                    await (self._take_guests_facts() if self._is_guest else self._take_removals())
-                    done = occasion
+        catalog, done = self._catalog, dict[Origin, object]()
 
-    async def _take_removals(self) -> None:
-        """Only these, so that nobody who can write to the origin gains anything at a mere restart."""
-        generation, it = self._catalog.generation, await self.facts_in(self._stores.origin)
-        self._only_listed = {generation: _new_rulings(it.rulings.values(), self._catalog.state)}
+        async def recall(store: Origin, occasion: object) -> None:
+            await (self._take_guests_facts() if self._is_guest else self._take_removals(store))
+            done[store] = occasion
+
+        with closing(StoreTasks()) as tasks:
+            while True:
+                await asyncio.sleep(RETRY_S)
+                occasion = catalog.generation, shares_names(self._sites), len(catalog.state.sites) > 1
+                stores = self._stores.origin, *(each for each in self._stores.mirrors if not each.is_away)
+                due = (each for each in stores if catalog.loaded and done.get(each) != occasion)
+                await tasks.run({each: partial(recall, each, occasion) for each in due}, wait_s=0)
+
+    async def _take_removals(self, store: Origin) -> None:
+        """Only these, so that nobody who can write to a store gains anything at a mere restart."""
+        generation, is_origin = self._catalog.generation, store is self._stores.origin
+        it = await self.facts_in(store)
+        if is_origin:
+            self._only_listed = {generation: _new_rulings(it.rulings.values(), self._catalog.state)}
         self.remember(
             Lasting(
                 retired=it.retired,
@@ -598,10 +611,9 @@ class Recovery:
         """A drill reads production's weights, so a token that is revoked there must end here too."""
         while True:
             await asyncio.sleep(_DRILL_LOOKS_S)
-            with suppress(WeightlineError):
-                lists = await self.lists_at_origin(self._catalog.predecessors) if self.is_drill else {}
-                for each in lists.values():
-                    self.remember(Lasting(revoked_tokens=each.revoked_tokens))
+            stores = self._stores.every if self.is_drill else ()
+            for each in (await self.lists_in(stores, self._catalog.predecessors, optional=True)).values():
+                self.remember(Lasting(revoked_tokens=each.revoked_tokens))
 
     async def _mend_list_at_origin(self) -> None:
         while True:
@@ -681,6 +693,11 @@ class Recovery:
 
 def _ids(mirrors: list[Mirror]) -> set[str]:
     return {each.id for each in mirrors}
+
+
+def merged_lists(*lists: Mapping[str, Lasting]) -> dict[str, Lasting]:
+    clusters = dict.fromkeys(cluster for each in lists for cluster in each)
+    return {c: reduce(Lasting.merged, (each[c] for each in lists if c in each)) for c in clusters}
 
 
 def savers_of(facts: Lasting) -> set[str]:

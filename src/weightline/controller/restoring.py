@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from weightline.catalog import succession
 from weightline.controller.core import Core
-from weightline.controller.recovery import savers_of
+from weightline.controller.recovery import merged_lists, savers_of
 from weightline.etcd.backup import BackupInfo, check_backup, records_in
 from weightline.etcd.lasting import Lasting
 from weightline.etcd.reconciling import Keys
@@ -19,7 +19,7 @@ from weightline.origin.marks import Follower
 from weightline.origin.store import Origin
 from weightline.policy.sites.places import is_guest
 from weightline.records.machines import Enrolment
-from weightline.records.mirrors import Mirror, latest_promotion
+from weightline.records.mirrors import Mirror, in_use, latest_promotion
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.sites import Site
 from weightline.records.versions import Archived, Version
@@ -38,7 +38,7 @@ class RestorePlan(NamedTuple):
 async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> RestorePlan:
     """A cluster's own backup can be restored while the origin is away.
 
-    Another's cannot, since only the origin knows what that cluster has retired and revoked since.
+    Another's cannot, since only the stores know what that cluster has retired and revoked since.
     """
     info = await asyncio.to_thread(check_backup, path)
     inside = await asyncio.to_thread(_read, path)
@@ -49,9 +49,10 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
     lists, has_read_facts = dict[str, Lasting](), False
     origin = await _origin_of(core, info, inside) if drill or take_over else core.origin
     try:
-        lists = await core.recovery.lists_at_origin(
-            None if drill or take_over else [facts.cluster, info.cluster], origin=origin
-        )
+        if drill or take_over:
+            lists = await _lists_to_inherit(core, origin, info.cluster, inside.mirrors)
+        else:
+            lists = await core.recovery.lists_at_origin([facts.cluster, info.cluster])
         facts = facts.merged(lists.get(facts.cluster, Lasting()))
         # A guest's are kept by a trusted site, even if it has an origin of its own.
         was_guest = any(is_guest(each.sites) for each in (facts, lists.get(info.cluster, facts)))
@@ -121,6 +122,16 @@ async def _origin_of(core: Core, info: BackupInfo, inside: "_Inside") -> Origin:
         if promoted and promoted.epoch > core.stores.epoch
         else core.origin
     )
+
+
+async def _lists_to_inherit(
+    core: Core, origin: Origin, cluster: str, mirrors: list[Mirror]
+) -> dict[str, Lasting]:
+    """A mirror that does not answer is read by the recovery, and nothing starts until then."""
+    lists = await core.recovery.lists_in([origin])
+    known = Lasting(mirrors={each.name: each for each in mirrors}).merged(lists.get(cluster, Lasting()))
+    stores = [core.stores.open(each) for each in in_use(known.mirrors.values())]
+    return merged_lists(lists, await core.recovery.lists_in(stores, optional=True))
 
 
 def _without_decisions(facts: Lasting) -> Lasting:

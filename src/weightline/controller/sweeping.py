@@ -2,9 +2,13 @@
 
 import asyncio
 import logging
+from contextlib import closing
+from functools import partial
 
 from weightline.controller.purging import Purger
 from weightline.origin import layout
+from weightline.origin.errors import Gone
+from weightline.origin.every_store import StoreTasks, ask_each, name_of
 from weightline.origin.listing import exists, whole_sizes
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
@@ -13,6 +17,7 @@ from weightline.publish.abandoned import abort_old_uploads
 from weightline.records.deltas import all_stored
 from weightline.records.levels import INDEX_LEVEL
 from weightline.records.manifests import FileEntry
+from weightline.records.reasons import WeightlineError
 
 TICK_S = 0.5
 LOOK_EVERY_S = 30.0
@@ -24,29 +29,35 @@ log = logging.getLogger(__name__)
 async def keep_sweeping(core: Purger) -> None:
     catalog, swept_on = core.catalog, core.now() // DAY_S
     looked: object = None
-    while True:
-        await asyncio.sleep(TICK_S)
-        is_barred = catalog.recovering or core.recovery.is_drill or core.names.is_guest
-        stores = [each for each in core.stores.every if not core.upkeep.is_away(each)]
-        occasion = (
-            catalog.generation,
-            core.names.are_shared,
-            [each.id for each in stores],
-            core.monotonic() // LOOK_EVERY_S,
-        )
-        if not core.sites.home.leads or is_barred:
-            swept_on = core.now() // DAY_S
-        elif occasion != looked and catalog.format >= INDEX_LEVEL:
-            looked = occasion
-            try:
+
+    async def tend(store: Origin) -> None:
+        nonlocal swept_on
+        try:
+            if is_origin := store is core.origin:
                 await _seal_notes(core)
-                for store in stores:
-                    await _vouch_for_index(core, store)
-                if core.now() // DAY_S != swept_on:
-                    swept_on = core.now() // DAY_S
-                    await sweep(core)
-            except Exception as error:  # Nothing that the origin answers may stop the controller.
-                log.info("cannot index or sweep the stores just now: %s", error)
+            await _vouch_for_index(core, store)
+            if is_origin and core.now() // DAY_S != swept_on:
+                swept_on = core.now() // DAY_S
+                await sweep(core)
+        except (Gone, WeightlineError) as error:
+            log.info("cannot index or sweep %s just now: %s", name_of(store), error)
+
+    with closing(StoreTasks()) as tasks:
+        while True:
+            await asyncio.sleep(TICK_S)
+            is_barred = catalog.recovering or core.recovery.is_drill or core.names.is_guest
+            stores = [each for each in core.stores.every if not core.upkeep.is_away(each)]
+            occasion = (
+                catalog.generation,
+                core.names.are_shared,
+                [each.id for each in stores],
+                core.monotonic() // LOOK_EVERY_S,
+            )
+            if not core.sites.home.leads or is_barred:
+                swept_on = core.now() // DAY_S
+            elif occasion != looked and catalog.format >= INDEX_LEVEL:
+                looked = occasion
+                await tasks.run({each: partial(tend, each) for each in stores}, LOOK_EVERY_S)
 
 
 async def _seal_notes(core: Purger) -> None:
@@ -89,5 +100,6 @@ async def sweep(core: Purger) -> None:
         freed = await core.origin.sweep(saved, core.now(), needed_among)
     log.info("swept the origin", extra={"freed_bytes": freed})
     await abort_old_uploads(core.origin.bucket.access, core.now())
-    for mirror in core.stores.mirrors:
-        await mirror.complete_index()
+    _, failures = await ask_each(core.stores.mirrors, Origin.complete_index)
+    for mirror, error in failures.items():
+        log.info("cannot index %s just now: %s", name_of(mirror), error)

@@ -1,6 +1,7 @@
 """Reading records from all stores, and writing them to all. One that fails or hangs holds up no other."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 from typing import TypeVar
@@ -13,6 +14,8 @@ from weightline.records.reasons import Code, WeightlineError
 
 T = TypeVar("T")
 Failures = dict[Origin, WeightlineError]
+
+log = logging.getLogger(__name__)
 
 
 def name_of(store: Origin) -> str:
@@ -41,7 +44,7 @@ async def ask_each(
     return answers, {store: each for store, each in pairs if isinstance(each, WeightlineError)}
 
 
-class Writers:
+class StoreTasks:
     """Gives each store a task of its own, which goes on for as long as that store needs."""
 
     def __init__(self) -> None:
@@ -62,10 +65,12 @@ class Writers:
         if begun:
             await asyncio.wait(begun.values(), timeout=wait_s)
 
-    def stop(self) -> None:
+    def close(self) -> None:
         drop(*self._tasks.values())
 
     def _ended(self, store: Origin, task: asyncio.Task[object]) -> None:
         del self._tasks[store]
         outcome = None if task.cancelled() else task.exception() or task.result()
+        if isinstance(outcome, Exception) and not isinstance(outcome, WeightlineError):
+            log.error("a task for %s failed", name_of(store), exc_info=outcome)
         self.problems[store.id] = (str(outcome) or repr(outcome)) if isinstance(outcome, Exception) else ""

@@ -5,18 +5,21 @@ from pathlib import Path
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.clusters.local import eventually, publish, run_replicas, weightline_json
 from tests.support.kubernetes.gates import gate_token
-from tests.support.origin.stand_in import may_read
+from tests.support.origin.stand_in import may_read, origin_in_loop
 from weightline.client import Client, ClusterFile, WeightlineError
 from weightline.client.kubernetes import KubernetesCalls
 from weightline.common.config import OriginConfig, load
 from weightline.controller.origin_tokens import OriginTokens
 from weightline.net.pki.authority import credential_of, load_key, signing_request
 from weightline.origin.machine_tokens import REVOKED, machine_token, revocation_key
+from weightline.origin.store import Origin
 from weightline.origin.stores import Stores
 from weightline.records.machines import Enrolment
+from weightline.records.mirrors import SECOND_FOLDER
 from weightline.records.teams import NamedToken
 
 
@@ -52,6 +55,21 @@ async def test_a_revocation_ends_one_machines_token(origin, tokens):
         while await may_read(origin.url, leaver):
             await asyncio.sleep(0.01)
     assert await may_read(origin.url, other)
+
+
+async def test_a_second_folder_that_is_no_mirror_any_more_refuses_it_too(tmp_path):
+    async with origin_in_loop(tmp_path, mirror_dir=str(tmp_path / "second")) as origin, asyncio.timeout(30):
+        access = replace(origin.access, token_file=str(tmp_path / "write-token"))
+        Path(access.token_file).write_text(origin.admin_token)
+        tokens = OriginTokens(origin.access, Stores(Origin(access)))
+        running, second = asyncio.create_task(tokens.run()), origin.url + SECOND_FOLDER
+        assert await may_read(second, tokens.token_for("c1"))
+        tokens.catalog_changed([(None, Enrolment("m1", None, ("c1",)))])
+        while await may_read(second, tokens.token_for("c1")):
+            await asyncio.sleep(0.01)
+        assert await may_read(second, tokens.token_for("c2"))
+        running.cancel()
+        await asyncio.wait([running])
 
 
 async def test_a_long_list_is_compared_only_when_the_origin_has_been_put_back(origin, monkeypatch):
