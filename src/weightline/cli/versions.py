@@ -11,7 +11,7 @@ from weightline.client import Client
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import format_bytes
-from weightline.records.views import ORIGIN, CopyView, Page, VersionView
+from weightline.records.views import CopyView, Page, VersionView
 
 
 def versions(
@@ -126,11 +126,11 @@ def verify(
 ) -> None:
     """Re-hash copies, repair those that are damaged, and check the same versions at the origin.
 
-    Fails if a machine could not be asked, or if the origin has lost or damaged a file.
+    Fails if a machine or a store could not be asked, or if the origin has lost or damaged a file.
 
     Args:
         machines: Default: every machine that holds a copy.
-        version: Only this version. Its files at the origin are then read in full, however large.
+        version: Only this version. Its files are then read in full in every store, however large.
         signed_by: A PEM file with a public key. Also fail unless the version's files, which this command then
             reads from the origin, are just those that the key has signed in model.sig.
     """
@@ -148,7 +148,7 @@ def verify(
         print_table(("MACHINE", "CHECKED", "DAMAGED", "PROBLEM"), rows)
         if signed_by:
             print(f"{version} has just the files that this key has signed.")
-    asked = [each for each in results if each.machine != ORIGIN]
+    asked = [each for each in results if not each.machine.startswith("(")]  # The others are stores.
     if reasons := [each.reason for each in asked if each.reason]:
         message = f"{len(reasons)} of {len(asked)} machines were not checked: {reasons[0].message}"
         raise WeightlineError(reasons[0].code, message)

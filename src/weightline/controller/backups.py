@@ -15,8 +15,9 @@ from weightline.origin import backups
 from weightline.origin.backups import Backup, Label, Listings
 from weightline.origin.every_store import Failures, StoreTasks, ask_each, name_of, outcome_of
 from weightline.origin.store import Origin
-from weightline.records.backups import OWN_BACKUPS_LEVEL, OwnBackups, Stamp
+from weightline.records.backups import OwnBackups, Stamp
 from weightline.records.commands import RecordStores
+from weightline.records.levels import OWN_BACKUPS_LEVEL
 from weightline.records.mirrors import FIRST_NAME, Mirror
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError

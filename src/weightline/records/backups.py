@@ -2,9 +2,6 @@
 
 from weightline.records.base import Data
 
-OWN_BACKUPS_LEVEL = 6
-"""From this level, the catalog lists the backups that it has taken."""
-
 Stamp = tuple[int, int, int, int]
 """A backup's generation, setbacks, revision and time."""
 

@@ -13,6 +13,8 @@ CONSENTS_LEVEL = 6
 """From this one, a site's consent to a retirement stands until it hears the outcome."""
 VOTED_PROMOTIONS_LEVEL = 6
 """That of 0.10.0, from which the sites vote on a promotion."""
+OWN_BACKUPS_LEVEL = 6
+"""From which the catalog lists the backups that it has taken."""
 MIRRORS_LEVEL = 5
 """That of 0.9.0, which brought mirrors."""
 STANDBYS_LEVEL = 5

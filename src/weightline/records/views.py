@@ -510,7 +510,9 @@ ORIGIN = "(origin)"
 
 
 class Verified(View):
-    """`reason` is set if the machine could not be asked. `(origin)` is listed only if it has a problem."""
+    """`reason` is set if the machine could not be asked. `(origin)` and `(mirror NAME)` are listed only
+    if they have a problem.
+    """
 
     machine: str
     checked: tuple[str, ...]

@@ -133,16 +133,14 @@ def test_verify_reads_the_mirror_in_any_site_and_says_if_it_cannot(up):
     source, second = publish(lab, "m:1", warm=0), lab.client("s1")
     eventually(lambda: is_hashed(lab, source) and second.get_version("m:1").mirrored)
 
-    def verify() -> str:
-        ended = weightline("--site", "s1", "verify", "m:1", cluster=lab)
-        return ended.stdout + ended.stderr
-
-    assert "mirror" not in verify()
+    assert second.verify(version="m:1") == []
     rot(objects(lab, "mirror")[0])
-    assert "damaged in mirror mirror" in verify()
+    (row,) = second.verify(version="m:1")
+    assert (row.machine, row.damaged, row.reason) == ("(mirror mirror)", ("m:1",), None)
     eventually(lambda: has_right(lab, "mirror", source))
     lab.fault("kill", "mirror")
-    assert "mirror mirror was not checked" in verify()
+    ended = weightline("verify", "m:1", cluster=lab)
+    assert ended.returncode and "mirror mirror was not checked" in ended.stdout
 
 
 @pytest.mark.parametrize("store", ["origin", "mirror"])

@@ -31,6 +31,8 @@ from weightline.controller.api.saving import (
 from weightline.controller.api.version_lists import page_of_versions
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.controller.leader.audit import SAVE_WAITS_S
+from weightline.origin.every_store import ask_each, name_of
+from weightline.origin.mirroring import files_of, sound_copies
 from weightline.origin.store import name_taken, require_same_terms
 from weightline.policy.sites.places import not_allowed
 from weightline.protocol.messages import VerifyCopies
@@ -39,6 +41,7 @@ from weightline.records.commands import WarmVersion
 from weightline.records.headers import TERMS_HEADER
 from weightline.records.machines import Machine
 from weightline.records.manifests import check_files, check_folders
+from weightline.records.mirrors import Stored
 from weightline.records.names import copy_name, shown
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.starts import StartSpec
@@ -227,7 +230,7 @@ async def list_copies(api: Api, query: CopiesQuery, viewer: Viewer = WHOLE_FLEET
 
 @routes("POST /v1/verifications", "admin", Lane.LONG)
 async def verify_copies(api: Api, body: views.VerifyBody) -> Page[views.Verified]:
-    """Have machines re-read their copies and repair what is damaged, and check the origin's files too."""
+    """Have machines re-read their copies and repair what is damaged, and check the stores' files too."""
     await api.catch_up()
     if body.version is not None:
         await api.core.names.make_known([body.version])
@@ -246,12 +249,37 @@ async def verify_copies(api: Api, body: views.VerifyBody) -> Page[views.Verified
             return views.Verified(machine, (), (), error.reason)
         return views.Verified(machine, answer.checked, answer.damaged, answer.refusal)
 
-    results, origin, of_mirrors = await asyncio.gather(
+    results, origin, mirrors = await asyncio.gather(
         asyncio.gather(*map(verify, sorted(machines))),
         _verify_origin(api, body),
-        api.core.upkeep.verify(body.version) if body.version else asyncio.sleep(0, ""),
+        _verify_mirrors(api, body.version),
     )
-    return Page([*results, *origin.items], notice=of_mirrors or origin.notice)
+    notice = " ".join(each for each in (origin.notice, mirrors.notice) if each)
+    return Page([*results, *origin.items, *mirrors.items], notice=notice or UNSET)
+
+
+async def _verify_mirrors(api: Api, name: str | None) -> Page[views.Verified]:
+    """Hashes the version in each mirror, from this site. Only one that is unread or damaged is an item."""
+    upkeep = api.core.upkeep
+    if not (name and api.core.stores.mirrors) or upkeep.is_purged(name):
+        return Page([])
+    claim, known = await upkeep.claim_of(name), api.state.stored.get(name) or Stored(name)
+    files, unmarked = files_of(claim), {*known.unmarked}
+    read = partial(sound_copies, files=files, read={file.sha256 for file in files}, unmarked=unmarked)
+    sound, failures = await ask_each(upkeep.stores_for(claim)[1:], read)
+    items, notices, outlook = [], [], "which is being filled"
+    try:
+        await upkeep.look(name, unmarked=unmarked)
+    except WeightlineError as error:
+        outlook = f"which cannot be filled just now: {error}"
+    for store in (store for store, copies in sound.items() if len(copies) < len(files)):
+        notices.append(f"Some of {name} is missing or damaged in {name_of(store)}, {outlook}.")
+        if store.id in known.whole_in:
+            items.append(views.Verified(f"({name_of(store)})", (name,), (name,), None))
+    for store, failure in failures.items():
+        reason = Reason(failure.reason.code, f"{name_of(store)} was not checked: {failure}")
+        items.append(views.Verified(f"({name_of(store)})", (), (), reason))
+    return Page(items, notice=" ".join(notices) or UNSET)
 
 
 async def _verify_origin(api: Api, body: views.VerifyBody) -> Page[views.Verified]:

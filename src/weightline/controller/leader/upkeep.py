@@ -21,7 +21,7 @@ from weightline.controller.mirrors import Mirrors
 from weightline.controller.sessions.file_users import FileUsers
 from weightline.origin import mirroring
 from weightline.origin.bucket import Gone
-from weightline.origin.every_store import ask_each, name_of
+from weightline.origin.every_store import ask_each
 from weightline.origin.layout import Claim
 from weightline.origin.mirroring import files_of, sound_copies
 from weightline.origin.store import Origin
@@ -115,24 +115,6 @@ class Upkeep:
         if self._stores.mirrors:
             with suppress(WeightlineError, TimeoutError):
                 await within(self.look(name), CALLER_WAITS_S)
-
-    async def verify(self, name: str) -> str:
-        """Hashes the version in each mirror, from this site. It names those that are unread or wanting."""
-        if not self._stores.mirrors or self.is_purged(name):
-            return ""
-        claim = await self.claim_of(name)
-        files, unmarked = files_of(claim), {*self._known(name).unmarked}
-        read = partial(sound_copies, files=files, read={file.sha256 for file in files}, unmarked=unmarked)
-        sound, failures = await ask_each(self.stores_for(claim)[1:], read)
-        wanting = [store for store, copies in sound.items() if len(copies) < len(files)]
-        outlook = "which is being filled"
-        try:
-            await self.look(name, unmarked=unmarked)
-        except WeightlineError as error:
-            outlook = f"which cannot be filled just now: {error}"
-        notices = [f"The copy in {name_of(store)} was not checked: {why}." for store, why in failures.items()]
-        notices += (f"Some of {name} is missing or damaged in {name_of(e)}, {outlook}." for e in wanting)
-        return " ".join(notices)
 
     async def after_purge(self, names: Collection[str]) -> tuple[str, ...]:
         """Clears the mirrors that answer, and names the others."""
