@@ -62,6 +62,8 @@ def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let
 ) -> None:
     with spare_cluster_of(production, "write") as spare:
         eventually(lambda: lists_that_name_the_mirror(production) == [True] * 4)
+        # Each new cluster also vouches for the index, which the spare does before it is a drill.
+        eventually(lambda: len([*(production.root / "origin/data").rglob("*uses,complete,*")]) == 2)
         before = objects_at_origin(production)
         rehearse(spare, production.root / "first")
         with spare.client() as client:
