@@ -146,7 +146,7 @@ class SharedNames:
 
     async def announce(self, *facts: Fact) -> set[str]:
         """Call it before that is acknowledged. Returns the sites that will hear of it only later."""
-        if not self.are_shared:
+        if self.is_guest or not self.are_shared:
             return set()
         peers = nearest_trusted(self._sites)
         told, _ = await ask_each(self._sites, filter(self._sites.is_reachable, peers), TELL, facts, TELL_S)

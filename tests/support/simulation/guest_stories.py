@@ -10,9 +10,9 @@ from tests.support.simulation.asking_stories import _save, _sites
 from tests.support.simulation.fleet_stories import Story, _cause_of
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.names import SharedNames
-from weightline.controller.api import tokens, versions
+from weightline.controller.api import teams, tokens, versions
 from weightline.records.reasons import Code, WeightlineError
-from weightline.records.teams import TokenBody, hash_of
+from weightline.records.teams import TeamBody, TokenBody, hash_of
 from weightline.records.views import VersionBody
 
 STORIES: dict[str, Story] = {}
@@ -89,6 +89,13 @@ async def a_guests_earlier_tokens_end_only_by_a_revocation_after_its_join(world:
     assert _valid(g) == {"own"}
     assert await _revoke_all(a) == ()
     assert _valid(g) == set()
+
+
+@story
+async def a_guest_does_not_say_that_the_fleet_will_hear_of_its_settings(world: SharedNames) -> None:
+    _, g = await _sites(world, "ag")
+    assert not (await _make(g, "own")).unheard
+    assert not (await g.call(lambda api: teams.set_team(api, "ads", TeamBody(1), None))).unheard
 
 
 @story
