@@ -80,7 +80,6 @@ async def test_damage_is_a_fact_about_a_file_until_it_is_proved_sound(origin, tm
 @pytest.mark.parametrize("harm", HARMS)
 async def test_a_close_look_finds_any_object_that_was_written_again(origin, tmp_path, size, kind, harm):
     manifest = await save(origin.writer(), "m:1", write_folder(tmp_path / "m", {"w": noise(size)}))
-    age(origin.objects())
     reader = origin.reader()
 
     async def is_damaged() -> bool:
