@@ -16,10 +16,18 @@ from weightline.records.plans import FetchPlan
 from weightline.records.reasons import Code, WeightlineError
 
 WEIGHTS = noise(3_000_000)
+
+
+def rot(path: Path) -> None:
+    """In the middle, where a record has its chunk list."""
+    content, at = path.read_bytes(), path.stat().st_size // 2
+    path.write_bytes(content[:at] + b"rot" + content[at + 3 :])
+
+
 HARMS = {
     "removed": Path.unlink,
     "cut": lambda path: path.write_bytes(path.read_bytes()[:-1]),
-    "rotten": lambda path: path.write_bytes(path.read_bytes()[:-3] + b"rot"),
+    "rotten": rot,
 }
 
 
