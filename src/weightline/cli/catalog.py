@@ -281,7 +281,7 @@ def _expect(
     home = add_replacement(dir, members, new.name, endpoint, client.shared_settings())
     note_purpose(home, old)
     if len(members) == 1:
-        await_predecessors(home, members_of(replicas))
+        await_predecessors(home, members_of(replicas), client.catalog().cluster)
     try:
         body = ReplacementBody(**asdict(new))
         if old:

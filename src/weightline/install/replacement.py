@@ -11,6 +11,7 @@ import msgspec
 from weightline.common import config
 from weightline.common.config import CONFIG_NAME, ControllerConfig, MemberConfig
 from weightline.common.files import write_secret
+from weightline.etcd import lasting
 from weightline.etcd.supervisor.remembered import remember_predecessors
 from weightline.install.addresses import Endpoint
 from weightline.install.cluster import ORIGIN_AUTHORITY, certify_controller
@@ -96,11 +97,12 @@ def _check_apart_from_origin(controller: ControllerConfig) -> None:
         raise WeightlineError(Code.CONFLICT, f"the origin already uses {url.netloc}")
 
 
-def await_predecessors(home: Path, present: Iterable[MemberConfig]) -> None:
-    """A sole controller's successor would otherwise take its empty disk for the loss of the catalog."""
+def await_predecessors(home: Path, present: Iterable[MemberConfig], cluster: str) -> None:
+    """A sole controller's successor has nobody else to say where the catalog is, or whose it is."""
     controller = config.load(home / CONFIG_NAME, ControllerConfig)
     leaving = tuple(each for each in present if each.etcd_peer != controller.member.etcd_peer)
     remember_predecessors(controller, leaving)
+    lasting.remember(controller, lasting.Lasting(cluster))
 
 
 def note_purpose(home: Path, old: str | None) -> None:

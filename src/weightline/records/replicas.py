@@ -33,6 +33,8 @@ class CatalogView(View):
     notices: tuple[str, ...]
     drill: bool = False
     """It has restored a backup with `drill`, so it only reads the origin."""
+    cluster: str = ""
+    """The cluster's id, if this controller knows it."""
 
 
 class BackupView(View):

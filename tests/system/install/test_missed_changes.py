@@ -9,7 +9,7 @@ import pytest
 
 from tests.support.clusters.handshakes import HOSTS, handshake
 from tests.support.clusters.local import eventually, write_model
-from tests.support.clusters.real import real_cluster
+from tests.support.clusters.real import RealCluster, real_cluster
 from weightline.agent.launcher.launch_specs import LaunchSpecBuilder
 from weightline.client.catalog import CatalogClient
 from weightline.common import config
@@ -108,17 +108,34 @@ def test_the_place_of_the_next_join_token_is_hidden_from_servers(tmp_path: Path)
     assert str(tmp_path / "join.token") in builder._own
 
 
+def replace_by_one_that_never_meets_it(real: RealCluster) -> None:
+    real.run("catalog", "replace", "c0", real.host("c1"), "--dir", real.setup)
+    real.stop("c0")
+    home = (real.setup / "c1").rename(real.root / "c1")
+    for secret in [*(real.root / "c0").glob("*.token"), real.root / "c0/tokens.toml"]:
+        shutil.copy(secret, home)
+    real.controllers = ["c1"]
+    real.start("controller", "c1")
+
+
 def test_a_successor_that_has_not_reached_a_sole_controller_waits_for_it():
     with real_cluster(controllers=1) as real:
-        real.run("catalog", "replace", "c0", real.host("c1"), "--dir", real.setup)
-        real.stop("c0")
-        home = (real.setup / "c1").rename(real.root / "c1")
-        for secret in [*(real.root / "c0").glob("*.token"), real.root / "c0/tokens.toml"]:
-            shutil.copy(secret, home)
-        real.controllers = ["c1"]
-        real.start("controller", "c1")
+        replace_by_one_that_never_meets_it(real)
         with CatalogClient.from_file(real.setup / "cluster.json") as client:
-            view = eventually(lambda: (seen := client.catalog()).notices and seen)
+            view = eventually(lambda: (seen := client.catalog()).waiting_for and seen)
             assert ([each.name for each in view.replicas], view.waiting_for) == (["c1", "c0"], ("c0",))
             real.start("controller", "c0")
             eventually(lambda: (seen := client.catalog()).open and len(seen.replicas) == 1)
+
+
+@pytest.mark.parametrize("remedy", ["restore", "accept-loss"])
+def test_if_that_one_dies_the_successor_is_still_of_its_cluster(tmp_path: Path, remedy: str):
+    with real_cluster(controllers=1) as real:
+        real.run("publish", "kept:1", write_model(tmp_path / "m", {"a.bin": 100}, "kept:1"))
+        real.run("catalog", "backup", tmp_path / "backup")
+        replace_by_one_that_never_meets_it(real)
+        with CatalogClient.from_file(real.setup / "cluster.json") as client:
+            eventually(lambda: client.catalog().waiting_for)
+        words = (tmp_path / "backup", "--without") if remedy == "restore" else ()
+        real.run("catalog", remedy, *words, "c0")
+        eventually(lambda: "kept:1" in real.run("versions"), 30)

@@ -55,6 +55,7 @@ async def get_catalog(api: Api) -> views.CatalogView:
         waiting_for=replica.waiting_for,
         notices=(*catalog.notices(), *api.core.recovery.notices()),
         drill=api.core.recovery.is_drill,
+        cluster=api.core.recovery.cluster,
     )
 
 
