@@ -63,7 +63,8 @@ async def test_repair_replaces_bytes_that_rotted_in_place(origin, tmp_path):
 async def test_a_wrong_chunk_list_is_never_returned(origin, tmp_path):
     (file,) = await upload(write_folder(tmp_path / "m", {"w": noise(MIB)}), origin.writer())
     (record,) = origin.objects("files")
-    record.write_bytes(record.read_bytes()[:-1] + bytes([record.read_bytes()[-1] ^ 1]))
+    right = await origin.reader().chunk_list(file)
+    record.write_bytes(record.read_bytes().replace(right, right[:-1] + bytes([right[-1] ^ 1])))
     with pytest.raises(WeightlineError, match="damaged chunk list"):
         await origin.reader().chunk_list(file)
 
