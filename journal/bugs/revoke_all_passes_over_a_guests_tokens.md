@@ -10,4 +10,4 @@
 
 **Cost.** If the fleet revoked all its tokens under 0.9.0, a guest hears of that at its upgrade, and ends the tokens that it has made since.
 
-**Test.** The first four stories of `tests/support/simulation/guest_stories.py`.
+**Test.** The stories on tokens of `tests/support/simulation/guest_stories.py`.

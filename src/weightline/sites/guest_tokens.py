@@ -48,7 +48,7 @@ class GuestTokens:
         return guests.difference(told)
 
     async def obey(self, revoked_all: Dated) -> None:
-        """The tokens that the guest made before its join are spared by what the fleet did before that."""
+        """The tokens that the guest made on its own are spared by what the fleet did before its join."""
         if not ((me := self._sites.me) and me.guest and revoked_all):
             return
         state = self._home.catalog.state
@@ -56,7 +56,7 @@ class GuestTokens:
         own = latest_of(
             replace(revocation, scope=scope)
             for revocation, at in revoked_all
-            for scope in (scopes if at > me.since else [seat_of(me)])
+            for scope in (scopes if at > me.since else [seat_of(me), revocation.scope])
         )
         if state.news_in(
             note := NamedToken(EVERY_TOKEN, EVERY_TOKEN, "metrics", revoked=True, revocations=own)

@@ -92,6 +92,21 @@ async def a_guests_earlier_tokens_end_only_by_a_revocation_after_its_join(world:
 
 
 @story
+async def a_site_that_returns_as_a_guest_ends_the_fleets_revoked_tokens(world: SharedNames) -> None:
+    a, b = await _sites(world, "ab")
+    await _make(a, "stolen")
+    await world.fleet.remove("b", by="a")
+    await asyncio.sleep(10)
+    await _make(b, "own")
+    await _revoke_all(a)
+    await asyncio.sleep(10)
+    assert _valid(b) == {"own", "stolen"}
+    await world.fleet.join(b, await world.fleet.invite("a", "b", guest=True))
+    await asyncio.sleep(20)
+    assert _valid(b) == {"own"}
+
+
+@story
 async def a_guest_does_not_say_that_the_fleet_will_hear_of_its_settings(world: SharedNames) -> None:
     _, g = await _sites(world, "ag")
     assert not (await _make(g, "own")).unheard
