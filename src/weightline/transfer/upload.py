@@ -179,11 +179,11 @@ class Upload:
         """What has been read behind the request being served. Only the last can be an awaited request."""
 
     def run(self) -> None:
-        with closing(Outlet(self._context, self._stream.outflow)) as self._outlet:
-            try:
+        try:
+            with closing(Outlet(self._context, self._stream.outflow)) as self._outlet:
                 self._converse()
-            finally:
-                self._end_turn()
+        finally:
+            self._end_turn()
 
     def _converse(self) -> None:
         while True:
