@@ -37,10 +37,12 @@ from weightline.policy.retention import latest_save
 from weightline.policy.scheduler.machines import is_only_enrolled, was_forgotten
 from weightline.policy.sites import membership
 from weightline.policy.sites.places import is_guest
+from weightline.policy.sites.quorum import seat_of
 from weightline.policy.state import CatalogState, Transition
 from weightline.records import commands
 from weightline.records.attachments import Attachment
 from weightline.records.catalog import AWAITING_FACTS
+from weightline.records.consents import Consent
 from weightline.records.deployments import DeletedDeployments, Deployment
 from weightline.records.joining import DAY_S
 from weightline.records.levels import AGEING_LEVEL, MIRRORS_LEVEL, SOLE_GUESTS_LEVEL
@@ -177,7 +179,10 @@ class Recovery:
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         catalog = self._catalog
-        facts = lasting.facts_in(catalog.cluster, (new for _, new in transitions))
+        # A restore ends this site's own proposals, so a retirement need not wait for a record of those.
+        own = seat_of(me) if (me := self._sites.me) else None
+        records = (new for _, new in transitions if not (type(new) is Consent and new.asker == own))
+        facts = lasting.facts_in(catalog.cluster, records)
         seen = catalog.generation, catalog.revision
         # What vanishes as a new generation is loaded was lost, and not detached.
         if self._serials and self._serials[0] == catalog.generation:

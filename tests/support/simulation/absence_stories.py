@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.simulation.absences import QUIET_S, Absences
+from tests.support.simulation.clockwork import PROCESS
 from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.names import GUEST
 from tests.support.simulation.world import play
@@ -77,6 +78,15 @@ async def a_purge_stands_until_the_last_site_has_been_heard(w: Absences) -> None
     await w._until(lambda: w.has_files(name) and "a purge waits for all sites at once")
     purged = await w.b.call(lambda api: versions.purge_version(api, name, versions.ForceQuery(), None))
     assert not purged.spared_for
+
+
+@story
+async def a_site_far_from_the_origin_retires_at_its_first_try(w: Absences) -> None:
+    name = await w.publish_one()
+    await w.b.call(lambda api: api.core.names.make_known([name]))
+    await asyncio.sleep(QUIET_S)
+    w.store.delay_s = lambda: 0.65 if PROCESS.get().site == "b" else 0.01
+    await w.retire(w.b, name)
 
 
 @story

@@ -203,7 +203,7 @@ class VersionCalls(MirrorCalls):
         return self._change("POST", f"/v1/versions/{segment(version)}/warm", views.VersionView, body)
 
     def retire(self, version: str, *, force: bool = False) -> views.VersionView:
-        """Unless forced, it is refused while a deployment needs the version or a trusted site is silent."""
+        """Unless forced, a deployment that needs the version refuses it, and an absent site delays it."""
         path = f"/v1/versions/{segment(version)}/retire" + ("?force=true" if force else "")
         return self._change("POST", path, views.VersionView)
 
