@@ -88,5 +88,6 @@ def _print(differences: list[Difference], dry_run: bool) -> None:
             lines.append("    is set again, since the catalog was restored")
         lines += (f"    purges {version}" for version in each.purges)
         lines += (f"    keeps {version} until another entry has it" for version in each.keeps)
+        lines += (f"    waits until another entry has {version}" for version in each.hands_over)
     lines += ["This was a dry run, so nothing was changed."] * bool(lines and dry_run)
     print("\n".join(map(printable, lines)) or "Nothing differs.")

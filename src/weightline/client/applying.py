@@ -4,7 +4,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from itertools import groupby
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -14,8 +13,8 @@ from weightline.client.fleet_file import FIELDS, Fields, FleetFile, Place, dotte
 from weightline.client.given_up import MAY_HAVE_LANDED
 from weightline.client.patience import Patience
 from weightline.client.present import AT_ONCE, Present
-from weightline.client.purges import named_by
 from weightline.client.rolls import release_of
+from weightline.client.stages import in_stages, named_by
 from weightline.records.attachment_views import AttachmentView
 from weightline.records.deployments import ABSENT
 from weightline.records.reasons import Code, WeightlineError
@@ -24,9 +23,6 @@ from weightline.records.teams import OVER_QUOTA
 from weightline.records.views import DeploymentView, StartView
 
 T = TypeVar("T")
-
-_ORDER = ("-retain", "teams", "keep", "-attachments", "deployments", "attachments", "retain")
-"""A rule goes before, and comes after, whatever spares a version from it. The other deletions come last."""
 
 
 class Applying:
@@ -40,21 +36,21 @@ class Applying:
         self._withdrawn: set[Place] = set()
         self._kept: set[str] = set()
         """The versions that are kept only while they move between entries."""
+        self._undeleted: list[str] = []
+        """The deployments that take up quota, and have a version that no other entry has yet."""
 
     def make(self, differences: list[Difference]) -> None:
         """Stops at the first refusal."""
-        # A deployment's attachments go with it, once its replicas have drained.
-        deleted = {each.name for each in differences if (each.action, each.kind) == ("delete", "deployments")}
-        to_make = sorted((each for each in differences if each.deployment not in deleted), key=_stage)
+        stages = in_stages(differences)
         try:
             self._hold_rules_off(differences)
-            for _, stage in groupby(to_make, _stage):
-                self._make_stage(list(stage), to_make)
+            for stage in stages:
+                self._make_stage(stage, differences)
             self._stop_keeping(differences)
         except WeightlineError as error:
             with suppress(WeightlineError):
                 self._stop_keeping(differences)
-            message = f"{error}; {self._progress(len(to_make))}"
+            message = f"{error}; {self._progress(sum(map(len, stages)))}"
             raise WeightlineError(error.reason.code, message, error.reason.cause) from None
 
     def _progress(self, total: int) -> str:
@@ -63,6 +59,8 @@ class Applying:
         said += ", and `apply` again makes the rest"
         for place in sorted(self._withdrawn - self._made):
             said += f"; {dotted(place)} is withdrawn until then"
+        for name in self._undeleted:
+            said += f"; {name} must stay until its versions have moved, so free its GPUs by scaling it to 0"
         for version in sorted(self._kept):
             said += f"; {version} stays kept, so afterwards run `weightline warm {version} --copies 0 --keep`"
         return said
@@ -82,16 +80,19 @@ class Applying:
 
     def _stop_keeping(self, differences: list[Difference]) -> None:
         """Ends the keeping of each version that has arrived at its new entry, or has not left its old one."""
-        arrived, left = set[str](), set[str]()
+        left = set[str]()
         for each in differences:
-            arrived.update(named_by(each.place, each.after) if each.place in self._made else ())
             if {each.place, each.place[:2]} & (self._made | self._doubtful):
                 left.update(each.keeps)
-        for version in sorted(self._kept - (left - arrived)):
+        for version in sorted(self._kept - (left - self._arrived(differences))):
             self._client.warm(version, 0, keep=True)
             self._kept.remove(version)
 
-    def _make_stage(self, stage: list[Difference], to_make: list[Difference]) -> None:
+    def _arrived(self, differences: list[Difference]) -> set[str]:
+        made = (each for each in differences if each.place in self._made)
+        return {version for each in made for version in named_by(each.place, each.after)}
+
+    def _make_stage(self, stage: list[Difference], differences: list[Difference]) -> None:
         """Deployments are deleted early only for a write that their team's quota has refused."""
         over_quota: list[Difference] = []
 
@@ -106,11 +107,16 @@ class Applying:
         with ThreadPoolExecutor(AT_ONCE) as pool:
             list(pool.map(try_one, stage))
             teams = tuple(f"{each.name.partition('/')[0]}/" for each in over_quota)
-            going = (each for each in to_make if (each.action, each.kind) == ("delete", "deployments"))
-            list(pool.map(self._make_one, [each for each in going if each.name.startswith(teams)]))
+            going = [each for each in differences if (each.action, each.kind) == ("delete", "deployments")]
+            going = [each for each in going if each.name.startswith(teams)]
+            arrived = self._arrived(differences)
+            needed = {each.place[:2] for each in differences if not arrived.issuperset(each.hands_over)}
+            self._undeleted = [each.name for each in going if each.place in needed]
+            list(pool.map(self._make_one, [each for each in going if each.place not in needed]))
             if over_quota:
                 self._wait_for_stops()
             list(pool.map(self._make_one, over_quota))
+            self._undeleted = []
 
     def _make_one(self, change: Difference) -> None:
         if change.place not in self._made:
@@ -224,8 +230,3 @@ def _patiently(read: Callable[[], T]) -> T:
 
 def _without_count(entry: Fields) -> Fields:
     return entry | {"replicas": None}
-
-
-def _stage(change: Difference) -> int:
-    kind = "-" * (change.action == "delete" or change.after.get("copies") == 0) + change.kind
-    return _ORDER.index(kind) if kind in _ORDER else len(_ORDER)

@@ -34,6 +34,8 @@ class Difference(View):
     """Those that move from it to another entry. They are kept meanwhile, so that no rule takes them."""
     implied: dict[str, tuple[int, int]] = {}
     """The `gpus` and `machines` that a deployment gets anew from its version, each before and after."""
+    hands_over: tuple[str, ...] = ()
+    """Those that move, and that the token may not keep. This change waits until another entry has them."""
 
     @property
     def place(self) -> Place:

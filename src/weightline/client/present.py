@@ -1,5 +1,6 @@
 """What a cluster has, in the form of a file's entries."""
 
+import logging
 from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
@@ -11,12 +12,14 @@ from weightline.client.fleet_file import Fields, Place, without_defaults
 from weightline.records.attachment_views import AttachmentView
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import RetentionView
-from weightline.records.views import DeploymentView, MachineView, VersionView
+from weightline.records.views import DeploymentView, MachineView, Page, VersionView
 
 if TYPE_CHECKING:
     from weightline.client import Client
 
 AT_ONCE = 16
+
+log = logging.getLogger(__name__)
 
 
 class Present:
@@ -36,11 +39,10 @@ class Present:
             found |= {("deployments", name): self.entry_of(each) for name, each in self.deployments.items()}
             found |= self.attachments
         if "keep" in sections:
-            kept = (each for each in self._versions.values() if each.keep and not each.retired)
             found |= {
-                ("keep", each.version): {"copies": each.keep, "labels": each.keep_labels}
-                for each in kept
-                if self.may_change(each.version)
+                ("keep", name): {"copies": each.keep, "labels": each.keep_labels}
+                for name, each in self.kept.items()
+                if self.may_change(name)
             }
         if "retain" in sections:
             found |= {("retain", name): each for name, each in self.rules.items()}
@@ -73,6 +75,22 @@ class Present:
     @cached_property
     def rules(self) -> dict[str, RetentionView]:
         return {each.name: each for each in self.client.retention()}
+
+    def rules_in_force(self) -> list[RetentionView]:
+        """Also those that the token or the site may not change."""
+        try:
+            rules = list(self.client._pages("/v1/retention", Page[RetentionView], {"in_force": "true"}))
+        except WeightlineError as error:
+            if error.reason.code is not Code.BAD_REQUEST:
+                raise
+            return list(self.rules.values())  # From a controller of 0.9.0.
+        if unknown := next((each for each in rules if each.last is None), None):
+            log.warning("Note: %s.", unknown.problem)
+        return rules
+
+    @property
+    def kept(self) -> dict[str, VersionView]:
+        return {name: each for name, each in self._versions.items() if each.keep and not each.retired}
 
     @cached_property
     def _versions(self) -> dict[str, VersionView]:

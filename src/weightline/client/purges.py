@@ -2,12 +2,15 @@
 
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
+from itertools import filterfalse
 
+from msgspec import json
 from msgspec.structs import replace
 
 from weightline.client.differences import Difference, moved
-from weightline.client.fleet_file import Fields, FleetFile, Place
+from weightline.client.fleet_file import FleetFile, Place
 from weightline.client.present import AT_ONCE, Present
+from weightline.client.stages import in_stages, named_by
 from weightline.records.retention import RetentionView
 from weightline.records.views import ReleaseView
 
@@ -23,8 +26,8 @@ def with_purges(file: FleetFile, present: Present, changes: list[Difference]) ->
     file.raise_mistakes()
     holders = [each for each in changes if each.kind in ("deployments", "attachments", "keep")]
     may_let_go = any(each.before for each in holders)
-    standing = [rule for name, rule in present.rules.items() if name not in of_rules] if may_let_go else []
-    exposed = {version for rule in standing for version in rule.spared}
+    standing = [rule for rule in present.rules_in_force() if rule.name not in of_rules] if may_let_go else []
+    exposed = {version for rule in standing for version in (*rule.spared, *rule.due)}
     if not (exposed or any(rule.due or rule.spared for rule in new_rules.values())):
         return changes
 
@@ -41,15 +44,15 @@ def with_purges(file: FleetFile, present: Present, changes: list[Difference]) ->
             going = (*rule.due, *(version for version in rule.spared if version in freed))
             return replace(change, purges=tuple(version for version in going if version not in at_last))
         unheld = (holds[change.place][0] & exposed) - throughout if change.place in holds else set()
-        return replace(change, purges=(*sorted(unheld - at_last),), keeps=(*sorted(unheld & moving),))
+        purges, moves = tuple(sorted(unheld - at_last)), sorted(unheld & moving)
+        keeps, others = (
+            tuple(filter(present.may_change, moves)),
+            tuple(filterfalse(present.may_change, moves)),
+        )
+        return replace(change, purges=purges, keeps=keeps, hands_over=others)
 
-    return list(map(described, changes))
-
-
-def named_by(place: Place, entry: Fields) -> set[str]:
-    if place[0] == "keep":
-        return {place[1]} if entry.get("copies") else set()
-    return {entry["version"], *entry.get("with", {}).values()} if "version" in entry else set()
+    in_stages(plan := list(map(described, changes)))
+    return plan
 
 
 def _held_by_the_rest(present: Present, changing: Iterable[Place]) -> set[str]:
@@ -58,6 +61,7 @@ def _held_by_the_rest(present: Present, changing: Iterable[Place]) -> set[str]:
         rest.pop(place, None)
     held = {version for place, entry in rest.items() for version in named_by(place, entry)}
     deployments = (each for name, each in present.deployments.items() if ("deployments", name) in rest)
+    held.update(name for name in present.kept if not present.may_change(name))
     return held.union(filter(None, (each.previous_version for each in deployments)))
 
 
@@ -68,8 +72,12 @@ def _holds(present: Present, change: Difference) -> tuple[set[str], set[str]]:
         return old, new
     shown, (current, *earlier) = present.deployments[change.name], present.client.releases(change.name)
     # It falls back to the last release that served, and keeps the one before until that has proved itself.
-    old |= _versions([each for each in earlier if each.served][: 1 if current.served else 2])
-    old |= _versions(each for each in earlier if each.serving) | {*filter(None, [shown.shared_cache])}
+    served = {
+        _settings(each): each for each in earlier if each.served and _settings(each) != _settings(current)
+    }
+    old |= _versions([*served.values()][: 1 if current.served else 2])
+    old |= _versions(each for each in earlier if each.serving or each.previous)
+    old |= {*filter(None, [shown.shared_cache])}
     if change.after:
         is_idle = not current.served and not shown.replicas and not any(shown.counts.values())
         if is_idle or not moved(present, change.before, change.after):
@@ -77,6 +85,12 @@ def _holds(present: Present, change: Difference) -> tuple[set[str], set[str]]:
         elif (current.served or (shown.settled and not shown.canary)) and not shown.reason:
             new |= _versions([current])
     return old, new
+
+
+def _settings(release: ReleaseView) -> bytes:
+    """The same for each time that a release was set."""
+    timeless = replace(release, set_at=None, served=False, serving=0, current=False, previous=False)
+    return json.encode(timeless, order="sorted")
 
 
 def _versions(releases: Iterable[ReleaseView]) -> set[str]:

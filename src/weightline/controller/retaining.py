@@ -35,9 +35,10 @@ from weightline.records.consents import Proposal
 from weightline.records.levels import CONSENTS_LEVEL
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.retention import Retention, RetentionView, Upheaval
+from weightline.records.sites import Site
 from weightline.records.versions import Version
 from weightline.sites import Call
-from weightline.sites.peers import ask_each, listed, nearest_trusted
+from weightline.sites.peers import ask_any, ask_each, listed, nearest_trusted
 from weightline.sites.survey import Subjects
 
 LOOK_EVERY_S = 2.0
@@ -52,6 +53,7 @@ SAVE_S = 3.0
 """A version that was committed longer than this after its claim was written may have been saved again."""
 
 TAGS = Call("tags_and_needs", list[str], list[Tag])
+RULES = Call("rules_in_force", list[str], list[RetentionView], from_guests=True)
 
 log = logging.getLogger(__name__)
 
@@ -72,6 +74,7 @@ class _Look(NamedTuple):
     view: RetentionView
     among: list[str] | None
     """The sites that may be asked to consent, since the view has their word. None if nothing may go yet."""
+    tags: Sequence[Tag] = ()
 
 
 class Retainer:
@@ -85,6 +88,7 @@ class Retainer:
         self._claimed_at: dict[str, float] = {}
         self._heard: dict[str, _Heard] = {}
         core.sites.serve(TAGS, lambda _, names: self._own_tags(names))
+        core.sites.serve(RULES, self._tell_guest)
 
     async def run(self, leads: Callable[[], bool]) -> None:
         core, (times, longest_s), rest_s = self._core, REST, 0.0
@@ -113,7 +117,7 @@ class Retainer:
             problems = [await self._follow(each) for each in looks]
             await self._clear()
             views = []
-            for (rule, view, _), problem in zip(looks, problems, strict=True):
+            for (rule, view, *_), problem in zip(looks, problems, strict=True):
                 gone = dict.fromkeys(filter(self._is_purged, view.due))
                 due = tuple(name for name in view.due if name not in gone)
                 problem = (
@@ -128,9 +132,35 @@ class Retainer:
         """`as_new` says what they would do if they were set now."""
         return [each.view for each in await self._look(rules, as_new)]
 
+    async def ask_the_fleet(self, models: list[str]) -> list[RetentionView]:
+        """For a guest. If no trusted site answers, any of their tags may be one that a rule only spares."""
+        try:
+            return await ask_any(self._core.sites, RULES, models) or []
+        except WeightlineError as error:
+            problem = (
+                f"any version that is let go may be purged, since the fleet's rules are unknown: {error}"
+            )
+        tags = self._state.tags
+        return [
+            RetentionView(name, None, None, spared=dict.fromkeys(tags.get(name, ()), ""), problem=problem)
+            for name in models
+        ]
+
+    async def _tell_guest(self, guest: Site, models: list[str]) -> list[RetentionView]:
+        """Only of the versions that admit it."""
+        await self._core.barrier()
+        rules, views = filter(None, map(self._state.retention.get, models)), []
+        for _, view, _, tags in await self._look([rule for rule in rules if rule.last]):
+            admitted = {tag.name for tag in tags if guest.name in tag.guests}
+            due = tuple(name for name in view.due if name in admitted)
+            spared = {name: why for name, why in view.spared.items() if name in admitted}
+            if due or spared:
+                views.append(replace(view, due=due, spared=spared, problem=None).without_reasons())
+        return views
+
     async def _follow(self, look: _Look) -> str | None:
         """Gives the problem, if there is one."""
-        (rule, view, among), due = look, set(look.view.due)
+        (rule, view, among, _), due = look, set(look.view.due)
         stale = [p for p in self._proposals_of(rule) if p.name not in due or p.rule != setting_of(rule)]
         await self._core.proposals.end(stale, "its rule keeps it now")
         return None if among is None else await self.let_go(view.due, rule, among)
@@ -309,7 +339,7 @@ class Retainer:
         earlier = {site: [t for t in heard.tags.get(site, ()) if t.name in names] for site in trusted}
         heard.tags = by_site = {"": fresh[""]} | dict(sorted(earlier.items())) | fresh
         older = judge(rule, by_site)
-        tags = (tag for some in by_site.values() for tag in some)
+        tags = [tag for some in by_site.values() for tag in some]
         admitted = {tag.name: tag.guests for tag in tags if tag.guests and older.get(tag.name) == ""}
         needed, of_guests = await self._ask_guests(rule, admitted)
         if not as_new:
@@ -323,7 +353,7 @@ class Retainer:
         problem = obstacle or _waiting_for(absent & (self._awaited(rule) or absent) if due else set())
         spared = {name: reason for name, reason in older.items() if reason}
         view = RetentionView(rule.name, rule.last, rule.used_within_s or None, (), due, spared, problem)
-        return _Look(rule, view, None if obstacle else among)
+        return _Look(rule, view, None if obstacle else among, tags)
 
     def _informed(self, rule: Retention, heard: _Heard, accounts: dict[str, Account]) -> Retention:
         """Each site must say which tags there are after an upheaval, but not all in one look."""

@@ -103,7 +103,7 @@ class RetentionBody(Body):
 class RetentionView(View):
     name: str
     last: int | None
-    """None once the rule has been withdrawn."""
+    """None once the rule has been withdrawn, or if a guest cannot learn whether there is one."""
     used_within_s: float | None
     purged: tuple[str, ...] = ()
     """The versions that this call has purged."""
@@ -114,3 +114,7 @@ class RetentionView(View):
     problem: str | None = None
     """Why the rule cannot be applied just now."""
     site: ItsSite = UNSET
+
+    def without_reasons(self) -> "RetentionView":
+        """For a team or a guest, since they tell of others' work."""
+        return replace(self, spared=dict.fromkeys(self.spared, "something needs it"))

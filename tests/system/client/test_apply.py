@@ -363,3 +363,68 @@ def test_a_deletion_goes_first_if_it_frees_the_quota_that_a_write_needs(client, 
     client.apply(file("[teams.ours]\ngpus = 4\n" + entry.format("a", 1) + entry.format("b", 1)), wait=True)
     client.apply(file(entry.format("a", 2)), prune=True)
     assert [(each.name, each.gpus) for each in client.deployments()] == [("ours/a", 2)]
+
+
+def test_the_plan_lists_the_way_back_that_a_reverted_release_left(cluster, client, file):
+    for tag in range(4):
+        publish(cluster, f"back:{tag}", size=1000, warm=0)
+    entry = '[deployments.d]\nreplicas = 1\ndrain_s = 0\nruntime = "pin"\nversion = "back:{}"\n'
+    for tag in range(2):
+        client.apply(file(entry.format(tag)), wait=True)
+    client.apply(file(f'{entry.format(2)}labels.fits = "nowhere"'))
+    client.apply(file(entry.format(1)), wait=True)
+    assert "back:0" in client.retain("back", 1).spared
+    assert [each.purges for each in client.apply(file(entry.format(3)), dry_run=True)] == [("back:0",)]
+
+
+@pytest.fixture
+def team(cluster, client, request):
+    """A team's client, beside an admin's name of three tags."""
+    client.set_team("ours", 2)
+    name = request.node.name[-20:].strip("_")
+    for tag in range(3):
+        publish(cluster, f"{name}:{tag}", size=1000, warm=0)
+    return client_with(cluster, client.make_token(name, "admin", team="ours").token), name
+
+
+def test_a_team_gains_a_shared_version_before_it_lets_go(client, team, file):
+    ours, name = team
+    text = (
+        '[retain]\n[deployments."ours/a"]\nversion = "m:1"\nruntime = "web"\n'
+        '[deployments."ours/b"]\nversion = "m:1"\nruntime = "web"\ndrain_s = 0\nreplicas = 1\n{}\n'
+        f'[deployments."ours/{{}}".attachments.sql]\nversion = "{name}:0"'
+    )
+    ours.apply(file(text.format("", "a")), wait=True)
+    client.retain(name, 1)
+    with pytest.raises(WeightlineError, match="0 of 3 changes"):
+        ours.apply(file(text.format("gpus = 4", "b")), prune=True)
+    assert f"{name}:0" in client.retain(name, 1).spared
+    moved = ours.apply(file(text.format("", "b")), prune=True)
+    assert [each.hands_over for each in moved] == [(), (f"{name}:0",)]
+    assert f"{name}:0" in client.retain(name, 1).spared and name not in ours.export().split("[retain")[-1]
+    (detach,) = ours.apply(file(text.rpartition("[dep")[0].format("")), prune=True, dry_run=True)
+    assert detach.purges == (f"{name}:0",)
+
+
+def test_a_teams_swap_of_shared_versions_needs_them_kept(client, team, file):
+    ours, name = team
+    text = f'[deployments]\n"ours/a".version = "{name}:{{}}"\n"ours/b".version = "{name}:{{}}"'
+    ours.apply(file(text.format(0, 1)))
+    client.retain(name, 1)
+    with pytest.raises(WeightlineError, match=f"nothing was changed.* warm {name}:0"):
+        ours.apply(file(text.format(1, 0)))
+    assert client.get_deployment("ours/a").version == f"{name}:0"
+    client.warm(f"{name}:0", 1, keep=True)
+    assert [each.hands_over for each in ours.apply(file(text.format(1, 0)))] == [(), (f"{name}:1",)]
+
+
+def test_a_quota_hastens_no_deletion_that_exposes_a_version(client, team, file):
+    ours, name = team
+    entry = '[deployments."ours/{}"]\nruntime = "pin"\ndrain_s = 0\nreplicas = 1\nversion = "{}"\n'
+    ours.apply(file(entry.format("a", f"{name}:0") + entry.format("b", "m:1")), wait=True)
+    client.retain(name, 1)
+    with pytest.raises(WeightlineError, match="ours/a must stay"):
+        ours.apply(path := file(entry.format("b", f"{name}:0") + "gpus = 2"), prune=True)
+    ours.wait_for_deployment(ours.update_deployment("ours/a", replicas=0), PATIENCE_S)
+    ours.apply(path, prune=True)
+    assert [(each.name, each.version) for each in client.deployments()] == [("ours/b", f"{name}:0")]

@@ -1,6 +1,7 @@
 """What the origin has lost reaches a guest from any trusted holder, or the guest is told of the loss."""
 
 import os
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -54,3 +55,22 @@ def test_verify_rests_on_no_earlier_read(lab):
     flip_byte(objects[0])
     second = weightline(*words, cluster=lab)
     assert second.returncode and "damaged" in second.stdout + second.stderr
+
+
+def test_a_guests_plan_knows_the_fleets_rules_on_the_versions_that_admit_it(lab, tmp_path):
+    publish(lab, "ruled:secret", 1000, warm=0)
+    for tag in range(3):
+        publish(lab, f"ruled:{tag}", 1000, allow_guest="rented", warm=0)
+    path, text = tmp_path / "site.toml", '[deployments]\na.version = "ruled:{}"\nb.version = "ruled:{}"'
+    with lab.client("paris") as paris, lab.client("rented") as guest:
+        paris.warm("ruled:secret", 1, keep=True)
+        path.write_text(text.format(0, 1))
+        guest.apply(path)
+        paris.retain("ruled", 1)
+        (rule,) = guest.call("GET", "/v1/retention?in_force=true", dict)["items"]
+        assert sorted(rule["spared"]) == ["ruled:0", "ruled:1"]
+        assert not tomllib.loads(guest.export())["retain"]
+        path.write_text(text.format(1, 2))
+        plan = [(each.purges, each.keeps) for each in guest.apply(path)]
+        assert plan == [(("ruled:0",), ()), ((), ("ruled:1",))]
+        assert not guest.get_version("ruled:1").retired

@@ -2,11 +2,15 @@
 
 import asyncio
 from math import inf
+from typing import Annotated
+
+from msgspec import Meta
 
 from weightline.controller.api.context import Api
 from weightline.controller.api.paging import PageQuery, cursor_after
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
+from weightline.policy.sites.places import is_guest
 from weightline.policy.sites.upheavals import restores
 from weightline.records.commands import SetRetention
 from weightline.records.names import check_model, shown
@@ -20,16 +24,28 @@ _RULE = "/v1/retention/{name:.+}"
 routes = Routes()
 
 
+class RuleQuery(PageQuery):
+    in_force: Annotated[
+        bool, Meta(description="Also the rules on shared names for a team, and the fleet's in a guest.")
+    ] = False
+
+
 @routes("GET /v1/retention", "read", Lane.LIST)
-async def list_retention(api: Api, query: PageQuery, viewer: Viewer = WHOLE_FLEET) -> Page[RetentionView]:
+async def list_retention(api: Api, query: RuleQuery, viewer: Viewer = WHOLE_FLEET) -> Page[RetentionView]:
     """List the rules of `retain`, each with the older versions that it spares, and why."""
     after = query.after
     await api.catch_up()
-    rules = sorted(
-        r for r in api.state.retention.values() if r.last and r.name > after and viewer.owns(r.name)
-    )
-    items = await api.core.retainer.look(rules[: query.limit])
-    return Page(items, cursor_after(items[-1].name) if len(rules) > len(items) else None)
+    retainer, may_see = api.core.retainer, viewer.may_use if query.in_force else viewer.owns
+    if query.in_force and is_guest(api.state.sites):
+        names = sorted(name for name in api.state.tags if name > after and may_see(name))
+        items = await retainer.ask_the_fleet(names[: query.limit])
+    else:
+        rules = sorted(
+            r for r in api.state.retention.values() if r.last and r.name > after and may_see(r.name)
+        )
+        names, items = [rule.name for rule in rules], await retainer.look(rules[: query.limit])
+    items = [each if viewer.owns(each.name) else each.without_reasons() for each in items]
+    return Page(items, cursor_after(names[query.limit - 1]) if len(names) > query.limit else None)
 
 
 @routes(f"PUT {_RULE}", "admin", Lane.WRITE)
