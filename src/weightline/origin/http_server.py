@@ -112,7 +112,8 @@ class Request(BaseHTTPRequestHandler):
 
     def setup(self) -> None:
         super().setup()
-        self.rfile = _Reader(self.rfile.detach())
+        # The first block of a body must be able to take all that was read along with the head.
+        self.rfile = _Reader(self.rfile.detach(), LEAST_BYTES)
 
     def handle_one_request(self) -> None:
         self.rfile.room, self.command = HEAD_BYTES, ""

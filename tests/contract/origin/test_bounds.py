@@ -2,6 +2,7 @@
 
 import asyncio
 import http.client
+import io
 import resource
 import socket
 import ssl
@@ -93,6 +94,22 @@ def test_a_long_head_is_refused_before_it_ends(tmp_path: Path, head: bytes):
     with origin_process(configure_origin(tmp_path)) as origin, connect(origin) as connection:
         connection.sendall(head)
         assert connection.recv(12) == b"HTTP/1.1 431"
+
+
+async def test_no_byte_of_a_body_stays_in_the_buffer_of_its_head(tmp_path: Path, monkeypatch):
+    def as_in_python_3_14(reader: io.BufferedReader, raw: io.RawIOBase, size: int = 128 * 1024) -> None:
+        io.BufferedReader.__init__(reader, raw, size)
+
+    def refused_and_then_served() -> None:
+        with connect(origin) as connection:
+            connection.sendall(b"PUT /weightline/a HTTP/1.1\r\ncontent-length: 60000\r\n\r\n" + bytes(60_000))
+            assert answer_on(connection)[0] == 401
+            connection.sendall(b"GET /weightline/a HTTP/1.1\r\n\r\n")
+            assert answer_on(connection)[0] == 401
+
+    monkeypatch.setattr("weightline.origin.http_server._Reader.__init__", as_in_python_3_14)
+    async with origin_in_loop(tmp_path) as origin:
+        await asyncio.to_thread(refused_and_then_served)
 
 
 def test_readers_and_writers_that_stall_take_little_memory_and_hold_up_no_other(
