@@ -4,6 +4,7 @@ The restore's checks, the founding and the recovery are the product's. Only etcd
 """
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
@@ -29,7 +30,8 @@ from weightline.etcd.client import UnavailableError
 from weightline.etcd.gossip import Membership, Override, ReplicaNews, ReplicaPhase
 from weightline.etcd.supervisor import founding
 from weightline.etcd.supervisor.rejoin import Bootstrap
-from weightline.origin import layout
+from weightline.origin import checks, evidence, layout, reading
+from weightline.origin import store as origin_store
 from weightline.policy.state import CatalogState
 from weightline.records import commands
 from weightline.records.catalog import Fence
@@ -40,12 +42,15 @@ from weightline.records.sites import NO_ORIGIN
 
 
 def simulate_surroundings(rng: Random) -> None:
-    """These modules belong to an operator's commands, which are given no clock and no randomness."""
+    """These modules, of an operator's commands and of the stores, are given no clock and no randomness."""
     for module in (operations, api, founding):
         module.monotonic = lambda: asyncio.get_running_loop().time()
         module.time = lambda: EPOCH_S + asyncio.get_running_loop().time()
     # On a busy host, a listing would pause at other items in each run.
     paging.time = SimpleNamespace(monotonic=lambda: asyncio.get_running_loop().time())
+    # And what a store's object remembers would lapse at other moments.
+    for module in (origin_store, reading, checks, evidence):
+        module.time = SimpleNamespace(monotonic=paging.time.monotonic, time=time.time)
     lasting.secrets = SimpleNamespace(token_hex=lambda count: rng.randbytes(count).hex())
     layout.time = SimpleNamespace(time_ns=lambda: int((EPOCH_S + asyncio.get_running_loop().time()) * 1e9))
     layout.os = SimpleNamespace(urandom=Random(0).randbytes)
