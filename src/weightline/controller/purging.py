@@ -155,8 +155,10 @@ async def _propose(core: Purger, name: str, purging: bool, key: str | None, fina
             f"{name} is not {done} yet, for lack of the consent of {listed(sites)}{why}. The request stands, "
             "and takes effect by itself unless a site needs the version; --force overrules any site"
         )
-        # With any other cause, a client would retry in silence for as long as a purge may take.
-        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, OUTCOME_UNKNOWN)
+        # A client retries in silence unless the outcome is unknown: for 9 s, or for minutes in a purge.
+        is_slow = not purging and all(map(core.sites.is_reachable, sites))
+        cause = "site_unreachable" if is_slow else OUTCOME_UNKNOWN
+        raise WeightlineError(Code.CATALOG_UNAVAILABLE, message, cause)
 
 
 async def keep_asking(core: Purger) -> None:

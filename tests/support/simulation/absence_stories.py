@@ -90,6 +90,20 @@ async def a_site_far_from_the_origin_retires_at_its_first_try(w: Absences) -> No
 
 
 @story
+async def a_client_is_told_to_retry_only_while_a_site_is_merely_slow(w: Absences) -> None:
+    async def cause() -> str | None:
+        with pytest.raises(WeightlineError, match="site e") as caught:
+            await w.retire(w.b, name)
+        return caught.value.reason.cause
+
+    name = await w.publish_one()
+    w.cut_from_stores(w.e)
+    assert await cause() == "site_unreachable"
+    await w.away(w.e)
+    assert await cause() == "outcome_unknown"
+
+
+@story
 async def a_refusal_ends_a_standing_request_everywhere_and_for_good(w: Absences) -> None:
     await w.deploy(w.e, name := await w.publish_one())
     await w.away(w.e)

@@ -283,7 +283,8 @@ async def a_retirement_is_not_acknowledged_before_a_guest_has_heard(world: Share
     a, g = await _sites(world, "ag")
     await _view(g, "m:1")
     world.fleet.cut("g")
-    assert await _cause_of(a.call(_withdrawing(versions.retire_version, "m:1"))) == "outcome_unknown"
+    cause = await _cause_of(a.call(_withdrawing(versions.retire_version, "m:1")))
+    assert cause in ("site_unreachable", "outcome_unknown")
     assert not (await _view(a, "m:1")).retired and a.state.consents_by_version
     assert (await a.call(_withdrawing(versions.retire_version, "m:1", force=True))).unheard == ("g",)
     await world.fleet.remove("g", by="a")

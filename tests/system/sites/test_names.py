@@ -103,6 +103,7 @@ def test_a_forced_retirement_binds_a_site_once_it_has_heard(lab, at, tmp_path):
     at["ohio"].publish("forced:1", write_model(tmp_path, SIZES, seed=4))
     run_in(at["ohio"], "forced:1")
     lab.fault("cut", "site:ohio")
+    await_state(lab, "paris", "ohio", "unreachable")
     refusal = refusal_of(at["paris"].retire, "forced:1")
     assert (refusal.code, refusal.cause) == (Code.CATALOG_UNAVAILABLE, "outcome_unknown")
     assert "site ohio" in refusal.message and "stands" in refusal.message
