@@ -76,7 +76,7 @@ class Examiner:
         self.checks = Checks(bucket)
         self.is_fetching: Callable[[], bool] = lambda: False
         """Whether this machine needs its link for a fetch."""
-        self._may_mark = may_mark
+        self._may_mark = self.records_etags = may_mark
         self._bucket = bucket
         self._copies = copies
         self._ranges_at_once = ranges_at_once
@@ -284,7 +284,7 @@ class Examiner:
             await self._check_served(copy, place)
             raise
         self._read_wrong.discard(copy.id)
-        if self._may_mark and copy.kind is Kind.STORED and (mark := missing_mark(copy, record, stamp[0])):
+        if self.records_etags and copy.kind is Kind.STORED and (mark := missing_mark(copy, record, stamp[0])):
             with suppress(Gone, WeightlineError):  # That costs only another read.
                 await self._bucket.put(mark, b"")
         return True

@@ -57,7 +57,7 @@ async def sound_copies(
         await store.copies.find([file.sha256 for file in files]),
         Examiner(store.bucket, store.copies, may_mark=False),
     )
-    examiner.on_read = on_read or examiner.on_read
+    examiner.on_read, examiner.records_etags = on_read or examiner.on_read, True
 
     # An entry must not outlast its copy, or the store would never count as whole again.
     listed = {copy.id for copies in found.values() for copy in copies}

@@ -227,7 +227,7 @@ def test_a_base_that_is_damaged_at_the_origin_costs_only_the_delta_unless_a_fold
     assert model.publish(2, {"w.dat": nudged(old, 0.01)}, base=1, base_dir=model.folder / "1/w.dat").base
     assert not caplog.text
     assert model.publish(3, {"w.dat": nudged(old, 0.02)}, base=1).base is None
-    assert "is damaged at the origin" in caplog.text
+    assert "'w.dat' has changed at the origin" in caplog.text
 
 
 @pytest.mark.parametrize("fault", ["in its trial", "No such file"])
