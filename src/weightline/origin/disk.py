@@ -7,10 +7,10 @@ import itertools
 import math
 import os
 import re
-import shutil
 import threading
 import time
 from bisect import bisect_left, insort
+from contextlib import suppress
 from functools import lru_cache, partial
 from pathlib import Path
 
@@ -19,6 +19,7 @@ from weightline.common.threads import try_to_start
 from weightline.origin.reserve import Reserve
 
 KEY = re.compile(r"\w[\w./-]{0,249}", re.ASCII)
+_DRAFT_NAME = re.compile(r"[0-9a-f]{24}")
 _OPEN_FILES = 32
 _KEYS_A_TURN = 64
 _SCAN_SHARE = 0.02
@@ -79,9 +80,11 @@ class ObjectFiles:
     def __init__(self, folder: Path) -> None:
         self._objects = folder / "objects"
         self._drafts = folder / "drafts"
-        shutil.rmtree(self._drafts, ignore_errors=True)
         for made in (self._objects, self._drafts):
             made.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for name in filter(_DRAFT_NAME.fullmatch, os.listdir(self._drafts)):
+            with suppress(OSError):  # A disk that is read-only is still served.
+                (self._drafts / name).unlink()
         self.reserve = Reserve(self._drafts)
         self._scanned_as = self._objects.stat().st_mtime_ns
         self._keys = sorted(self.keys_on_disk())

@@ -136,3 +136,11 @@ def test_a_listing_shows_an_object_or_the_one_that_has_replaced_it_meanwhile(tmp
 
     objects.path = replace_first
     assert [key for key, _ in objects.list("v1/", "", 10)] == ["v1/list/2", "v1/witness"]
+
+
+def test_a_restart_deletes_its_own_drafts_and_nothing_that_others_keep_beside_them(tmp_path):
+    drafts = disk.ObjectFiles(tmp_path).draft().path.parent
+    (drafts / "paper.txt").touch()
+    (drafts / ("a" * 24)).mkdir()
+    disk.ObjectFiles(tmp_path)
+    assert {path.name for path in drafts.iterdir()} == {"paper.txt", "a" * 24}
