@@ -74,3 +74,27 @@ def test_a_server_that_numbers_them_otherwise_may_be_on_any(machine):
     busy = gpus.as_busy(("1",), by_bus=False)
     with pytest.raises(WeightlineError, match="only 0"):
         gpus.assign((0,), busy)
+
+
+@pytest.mark.parametrize(
+    ("models", "earlier", "free"),
+    [("LLLS", 0, "12"), ("LLLS", 1, "2"), ("SLLL", 0, "23"), ("LLLL", 1, "023")],
+)
+def test_but_not_on_one_that_cuda_cannot_have_put_in_that_place(machine, models, earlier, free):
+    listing = "".join(f"GPU {n}: {model} (UUID: GPU-{n}abc)\n" for n, model in enumerate(models))
+    gpus = machine(listing, "0,1,2,3")
+    busy = gpus.as_busy((str(earlier),), by_bus=False)
+    assert gpus.assign(tuple(map(int, free)), busy) == tuple(free)
+    with pytest.raises(WeightlineError, match=f"only {len(free)}"):
+        gpus.assign(tuple(range(len(free) + 1)), busy)
+
+
+def test_a_restart_at_which_nvidia_smi_fails_keeps_the_order_of_the_running_servers(machine):
+    gpus = machine("", "1,2")
+    assert gpus.assign((0,), gpus.as_busy(("1",), by_bus=True)) == ("2",) and gpus.by_bus
+
+
+@pytest.mark.xfail(strict=True, raises=WeightlineError, reason="the agent does not know CUDA's own order")
+def test_an_earlier_server_holds_no_more_cards_than_were_booked_for_it(machine):
+    gpus = machine(UNLIKE, "0,1,2")
+    assert len(gpus.assign((1, 2), gpus.as_busy(("0",), by_bus=False))) == 2

@@ -37,6 +37,8 @@ class Gpus:
         """For `MachineSpec.gpu_indexes`."""
         self._held: dict[str, tuple[str, ...]] = {}
         """The GPUs of every start that runs and has any."""
+        self._was_by_bus = False
+        """An earlier agent found unlike cards, which nvidia-smi may not confirm now."""
         self.cards = Cards()
         if self.devices:
             self.cards.look()
@@ -45,7 +47,7 @@ class Gpus:
     def by_bus(self) -> bool:
         """Every number is nvidia-smi's, but CUDA puts the fastest first unless it is told not to."""
         are_alike = len({device.model for device in self.cards.listing}) < 2
-        return os.environ.get(_ORDER) != _BY_BUS and not are_alike
+        return os.environ.get(_ORDER) != _BY_BUS and (self._was_by_bus or not are_alike)
 
     @property
     def busy(self) -> set[str]:
@@ -57,23 +59,42 @@ class Gpus:
             held.callback(self._held.pop, start_id)
 
     def as_busy(self, devices: tuple[str, ...], by_bus: bool) -> tuple[str, ...]:
-        """An earlier server's GPUs. If it numbers them in another order, they may be any."""
-        return tuple(f"#{name}" if name.isdecimal() and by_bus != self.by_bus else name for name in devices)
+        """An earlier server's GPUs. A `#` marks a place in CUDA's own order."""
+        self._was_by_bus |= by_bus
+        by_bus |= os.environ.get(_ORDER) == _BY_BUS
+        return tuple(f"#{name}" if name.isdecimal() and not by_bus else name for name in devices)
 
     def assign(self, booked: tuple[int, ...], busy: Collection[str]) -> tuple[str, ...]:
         """A start's GPUs, as the machine calls them.
 
         If the list has changed under running servers, a GPU that it booked may be busy. It gets another.
         """
+        taken = {each for name in busy if name for each in self._may_mean(name)}
         free = {
             index: name
             for index, name in enumerate(self.devices)
-            if not any(self._may_be_one(name, other) for other in busy if other)
+            if not any(self._may_be_one(name, other) for other in taken)
         }
         if len(free) < len(booked):
-            raise WeightlineError(Code.NO_CAPACITY, f"only {len(free)} of this machine's GPUs are free")
+            message = f"only {len(free)} of this machine's GPUs are free"
+            if len(taken) > len(busy):
+                message += " for certain, since an earlier server numbers its unlike cards in another order"
+            raise WeightlineError(Code.NO_CAPACITY, message)
         own = [free.pop(index, None) for index in booked]
         return tuple(name or free.popitem()[1] for name in own)
+
+    def _may_mean(self, name: str) -> list[str]:
+        """CUDA's own order keeps like cards in that of the bus, but any of the others may come between."""
+        models = {device.gpu: device.model for device in self.cards.listing}
+        if not (name.startswith("#") and models):
+            return [name.removeprefix("#")]
+        kinds = [[gpu for gpu in models if models[gpu] == model] for model in {*models.values()}]
+        return [
+            gpu
+            for kind in kinds
+            for before, gpu in enumerate(kind)
+            if 0 <= int(name[1:]) - before <= len(models) - len(kind)
+        ]
 
     def _may_be_one(self, name: str, other: str) -> bool:
         """CUDA takes any unique beginning of a UUID. A slice is one with its own GPU."""
