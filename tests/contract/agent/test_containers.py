@@ -8,11 +8,12 @@ import pytest
 import tomli_w
 
 from tests.support.agent.confined import home, shell, write
+from tests.support.agent.driver import driver
 from tests.support.agent.launcher import launcher, until
 from weightline.policy.agent import layout
 from weightline.policy.agent.events import ServerExited, ServerReady
 
-__all__ = ["home"]
+__all__ = ["driver", "home"]
 DOCKER = """#!/bin/sh
 case $1 in
   run) echo "$@"; echo ready; exec sleep 600;;
@@ -134,6 +135,33 @@ async def test_each_container_has_a_scratch_folder_of_its_own(home):
 async def test_a_container_gets_only_its_own_gpus(home, monkeypatch, options, gpus, given):
     monkeypatch.delenv("CUDA_VISIBLE_DEVICES", raising=False)
     assert (await asked_for(home, boxed(home, options), gpus=gpus)).split(" ", 3)[3] == f"{given} -v\nready\n"
+
+
+@pytest.mark.usefixtures("driver")
+async def test_the_container_hears_its_own_numbers_for_its_gpus_and_the_daemon_the_machines(home):
+    runtimes = boxed(home, "--name on-{gpu_devices} -e IDS={gpu_devices} --gpus all")
+    runtimes["r"]["command"] += ["--device-ids", "{gpu_devices}"]
+    said = await asked_for(home, runtimes, gpus=(1, 2))
+    assert ' --name on-1,2 -e IDS=0,1 --gpus "device=1,2" image -v --device-ids 0,1\n' in said
+
+
+@pytest.mark.usefixtures("driver")
+async def test_a_wrapper_hears_the_machines(home):
+    runtime = shell("echo $0 $CUDA_VISIBLE_DEVICES", "{gpu_devices}", daemon={"stop": ["true"]})
+    assert await asked_for(home, {"r": runtime}, gpus=(1, 2)) == "1,2 1,2\nready\n"
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--mount type=bind,source={model_dir},target=@/user/model",
+        "-e CACHE=@/user/.kernels",
+        "-e HOME=@/user -w @/user/.config/app",
+    ],
+)
+async def test_a_path_in_the_containers_home_is_not_judged_as_the_machines(home, monkeypatch, options):
+    monkeypatch.setenv("HOME", str(write(home / "user/.config/key", "").parents[1]))
+    assert (await asked_for(home, boxed(home, options))).endswith("image -v\nready\n")
 
 
 async def test_a_client_that_cannot_be_run_fails_its_start_and_frees_its_gpus(home):

@@ -1,6 +1,7 @@
 """No server reads past the page cache before the disk beneath its copies has been read."""
 
 import asyncio
+import json
 import sys
 
 import psutil
@@ -8,7 +9,7 @@ import pytest
 
 from tests.support.agent.confined import home, shell
 from tests.support.agent.launcher import launcher, until
-from weightline.agent.launcher import probes, servers, supervision
+from weightline.agent.launcher import launch_specs, probes, servers, supervision
 from weightline.policy.agent.events import (
     ReadsWaiting,
     RingMade,
@@ -179,6 +180,21 @@ async def test_every_agent_hears_of_a_ring_that_could_open_a_later_copy(home, ca
     async with launcher(home, runtimes) as agent:
         await agent.next(start, ServerReady)
         assert bool(agent.seen(start, RingMade)) == (call != LOOP)
+
+
+async def test_a_server_whose_keeper_would_not_tell_of_a_ring_counts_as_having_one(home, monkeypatch):
+    def as_of_0_9_0(record: bytes) -> launch_specs.Launched:
+        return decode(
+            json.dumps({k: v for k, v in json.loads(record).items() if k != "notes_rings"}).encode()
+        )
+
+    runtimes, decode = {"r": shell("true", on_attach={"command": ["true"]})}, launch_specs.Launched.decode
+    async with launcher(home, runtimes) as agent:
+        start = await agent.run("r")
+    monkeypatch.setattr(launch_specs.Launched, "decode", as_of_0_9_0)
+    async with launcher(home, runtimes) as agent:
+        await agent.next(start, ServerReady)
+        assert agent.seen(start, RingMade)
 
 
 async def test_an_ordinary_wrapper_is_not_held(home):

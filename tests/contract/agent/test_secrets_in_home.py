@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.support.agent.confined import home, output_of, shell, write
+from tests.support.agent.confined import NOBODY, confined, home, needs_root, output_of, shell, write
 from tests.support.agent.launcher import launcher
 from weightline.policy.agent.events import ServerExited
 
@@ -133,3 +133,24 @@ async def test_a_program_in_a_dot_folder_still_has_its_installation(home, user, 
     write(user / ".tool" / part / "needed", "there\n")
     text = "#!/bin/sh\ncd; cat .t*/*/needed; echo ready; exec sleep 600"
     assert await output_of(home, running(write(user / ".tool/bin/serve", text))) == "there\n"
+
+
+ANOTHER_HOME = "mount -t tmpfs none /home; cp -a user /home/ml"
+
+
+@needs_root
+@pytest.mark.parametrize("path", [".cache", ".cache/vllm", ".config/vllm", ".local/bin/serve"])
+def test_none_of_another_user_comes_with_a_path_that_is_named(home, user, capfd, path):
+    write(user / ".local/bin/serve", SCRIPT)
+    search = "grep -rhs ^made-up /home; echo ran"
+    said = confined(home, 0, search, ANOTHER_HOME, named=[f"/home/ml/{path}"], expose=[]).communicate()[0]
+    assert said == ("" if "vllm" in path else "ran\n")
+    assert ("the dot files of /home/ml are hidden" in capfd.readouterr().err) == ("vllm" in path)
+
+
+@needs_root
+@pytest.mark.parametrize("path", ["/home/ml", "/home/ml/.cache/huggingface", "/home/ml/model"])
+def test_a_home_that_the_agent_cannot_enter_fails_no_container(home, user, path):
+    user.chmod(0o700)
+    server = confined(home, NOBODY, "echo ran", ANOTHER_HOME, named=[path], expose=[], has_daemon=True)
+    assert server.communicate()[0] == "ran\n"

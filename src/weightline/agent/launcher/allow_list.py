@@ -60,6 +60,7 @@ class AllowList:
         self._awaited: dict[str, str] = {}
         """Each folder in which a path that the runtime itself names has yet to appear, with that path."""
         self._dead_ends: set[str] = set()
+        self._has_daemon = exposure.has_daemon
         self._tree = MachineTree(environment.get("HOME", ""))
         self._secrets = [exposure.store, *_links_in(exposure.store), *exposure.own, *exposure.secrets]
         secrets = self._hide(self._tree, [*self._secrets, *_others_cards(self._tree, exposure.cards)])
@@ -70,8 +71,10 @@ class AllowList:
         """What the runtime's `expose` lists, all of which is writable."""
         for path in (path for pattern in exposure.expose for path in self._tree.matches(pattern)):
             real = self._tree.resolve(path)[0]
-            self.exposed |= {real if real in self._tree.opaque else self.find(path)[0]} - {""}
+            self.exposed |= {real if real in self._tree.opaque else self._find(path)[0]} - {""}
         self._home, self._mixed, self._caches = "", set[str](), set[str]()
+        self._homes_met: set[str] = set()
+        self._own_mixed: set[str] = set()
         if exposure.home.startswith("/"):
             self._guard(self._tree.resolve(exposure.home)[0])
         self._temporary = self.find(environment.get("TMPDIR", ""))[0]
@@ -187,6 +190,14 @@ class AllowList:
         """Nobody can list the secrets in a HOME, so a dot file there is shown only for its own sake."""
         caches = ".cache", ".cache/huggingface", *KERNELS.split()
         self._caches = {self._tree.resolve(f"{home}/{name}")[0] for name in caches}
+        self._guard_mixed(home)
+        self._own_mixed = {*self._mixed}
+        if home not in ("/", *TEMPORARY) and not _lies_in(home, self.exposed):
+            self._home = home
+            self._ways = dict.fromkeys(_folders_above(f"{home}/."), f"the dot files of {home}") | self._ways
+
+    def _guard_mixed(self, home: str) -> None:
+        self._homes_met.add(home)
         for name in MIXED.split():
             path, mode, _ = self._tree.resolve(f"{home}/{name}")
             if not _lies_in(path, self.exposed):
@@ -194,9 +205,6 @@ class AllowList:
                     # It was moved, as to a larger disk, and a link took its place.
                     self._ways = dict.fromkeys(_folders_above(path), path) | self._ways
                 self._mixed.add(path)
-        if home not in ("/", *TEMPORARY) and not _lies_in(home, self.exposed):
-            self._home = home
-            self._ways = dict.fromkeys(_folders_above(f"{home}/."), f"the dot files of {home}") | self._ways
 
     @staticmethod
     def _hide(tree: MachineTree, paths: list[str]) -> dict[str, str]:
@@ -216,8 +224,16 @@ class AllowList:
     def find(self, path: str) -> tuple[str, int | None, dict[str, str]]:
         """As `MachineTree.resolve`. The real path is empty if the server must not have it from the machine.
 
-        It looks into a FUSE mount, unless the runtime's settings have given all of that anyway.
+        Another user's home is guarded once a path leads through it, since there may be thousands.
         """
+        real, _, links = found = self._find(path)
+        for home in {each for name in (real, *links) for each in (name, *_folders_above(name))}:
+            if home not in self._homes_met and self.is_home(home):
+                self._guard_mixed(home)
+        return found
+
+    def _find(self, path: str) -> tuple[str, int | None, dict[str, str]]:
+        """It looks into a FUSE mount, unless the runtime's settings have given all of that anyway."""
         if not path.startswith("/") or _lies_in(path, _REPLACED):
             return "", None, {}
         real, mode, links = self._tree.resolve(path)
@@ -225,7 +241,7 @@ class AllowList:
             return "", None, {}
         if points := {each for each in self._tree.opaque if within(real, each) and self.is_read_only(each)}:
             self._tree.opaque -= points
-            return self.find(path)
+            return self._find(path)
         return real, mode, links
 
     def show(self, path: str, why: str = "") -> tuple[str, int | None, dict[str, str]]:
@@ -234,9 +250,9 @@ class AllowList:
         if _lies_in(real, self._tree.opaque):
             self._links |= links
             mode = stat.S_IFDIR if real in self.exposed else None
-        if not mode or within(SERVER_HOME, real) or real in self._mixed:
+        if not mode or within(SERVER_HOME, real):
             return real, None, {}
-        if self.is_common(real) and real not in self.exposed:
+        if real in self._mixed or (self.is_common(real) and real not in self.exposed):
             self.withhold(real, "many programs use it")
             return real, None, {}
         if why and real not in self.shown and not _lies_in(real, self.shown):
@@ -254,11 +270,16 @@ class AllowList:
         if not real or _lies_in(real, self._tree.opaque):
             return
         folder, mode, _ = self._nearest_folder(real)
-        if folder in self._mixed or (self.is_home(folder) and self.is_dot_file(real)):
-            if not (_lies_in(real, self._caches) or real in self._mixed):
+        if self._has_daemon and (folder in self._mixed or folder in self._ways or self.is_home(folder)):
+            # It may be a path in the container, and the daemon finds those of the machine by itself.
+            self.withhold(path, f"{folder or '/'} is no folder for output")
+            self.refuse_writes(path)
+        elif folder in self._mixed or (self.is_home(folder) and self.is_dot_file(real)):
+            if not (_lies_in(real, self._caches) or real in self._own_mixed):
+                home = next(filter(self.is_home, _folders_above(path)), self._home or folder)
                 raise Unhideable(
                     f"the runtime names {path}, which does not exist yet and would be lost with the server, "
-                    f"since the dot files of {self._home or folder} are hidden; make it first"
+                    f"since the dot files of {home} are hidden; make it first"
                 )
         elif stat.S_ISDIR(mode) and self._give_for_output(folder, path):
             self._awaited[folder] = path
@@ -322,6 +343,9 @@ class AllowList:
             self.shown[path] = is_folder
             return
         if not self._can_narrow(path):
+            if self.is_home(path) and (self._has_daemon or not os.access(path, os.X_OK)):
+                self.reasons[path] = "it cannot be listed"
+                return
             raise Unhideable(
                 f"cannot hide {self._secret_in(path)} from the server, whose runtime needs {path}; "
                 f"move it out of that folder, which has over {_MOST_ENTRIES} entries or cannot be listed"

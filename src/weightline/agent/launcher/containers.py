@@ -29,6 +29,8 @@ _UNCONFINABLE = re.compile(
 )
 _READ_ONLY = re.compile(r'(?i)[:,]"?(ro|readonly)\b')
 _CDI_GPU = "nvidia.com/gpu="
+_READ_INSIDE = ("--env", "--entrypoint", "--health-cmd")
+"""The container reads these options, and the daemon all others."""
 
 
 class _Option(NamedTuple):
@@ -68,10 +70,13 @@ def refuse_climbing(usual: Sequence[str], filled: Sequence[str]) -> None:
             raise _unsafe(f"a param makes {word!r} lead out of its folder")
 
 
-def confine(fixed: Sequence[str], filled: Sequence[str], limits: Limits) -> tuple[list[str], list[str]]:
+def confine(
+    fixed: Sequence[str], filled: Sequence[str], inside: Sequence[str], limits: Limits
+) -> tuple[list[str], list[str]]:
     """Returns the command to run, and the further paths of the machine that it mounts.
 
-    `fixed` is the same command with a NUL for each param that the start sets. Raises WeightlineError.
+    `fixed` is the same command with a NUL for each param that the start sets, and `inside` is the same with
+    the GPUs as the container numbers them. Raises WeightlineError.
     """
     if not (found := container_client(fixed)):
         if any(SCRATCH in word for word in filled):
@@ -91,8 +96,10 @@ def confine(fixed: Sequence[str], filled: Sequence[str], limits: Limits) -> tupl
         (each.name, len(each.words)) for each in intended
     ]:
         raise _unsafe("a param would change which options the container has")
-    words, mounted = [*filled[:at]], []
+    words, mounted = [*inside[:at]], []
     for option, template in zip(options, intended, strict=True):
+        told = tuple(inside[at : (at := at + len(option.words))])
+        option = option._replace(words=told) if option.name in _READ_INSIDE else option
         if _UNCONFINABLE.match(f"{option.name}={option.value}"):
             message = f"{' '.join(option.words)} would let the container reach other starts' files or GPUs"
             raise WeightlineError(Code.BAD_CONFIG, f"{message}; remove it from the runtime")
@@ -119,7 +126,7 @@ def confine(fixed: Sequence[str], filled: Sequence[str], limits: Limits) -> tupl
     ):
         # CUDA's images ask for all GPUs, and get them where NVIDIA's runtime is the daemon's default.
         words += "--env", f"NVIDIA_VISIBLE_DEVICES={','.join(limits.gpus) or 'void'}"
-    return [*words, *filled[at + sum(len(each.words) for each in options) :]], mounted
+    return [*words, *inside[at:]], mounted
 
 
 def _options(words: Sequence[str]) -> Iterator[_Option]:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from weightline.agent.launcher import containers
 from weightline.agent.launcher.cards import Share
 from weightline.agent.launcher.checksum import Entry
+from weightline.agent.launcher.commands import container_client
 from weightline.agent.launcher.gpus import order_variable
 from weightline.agent.launcher.hooks import HOOK_TOKEN, OF_PLACED_STARTS, ServerHooks
 from weightline.agent.launcher.hub_cache import Entries, merged
@@ -124,6 +125,8 @@ class Launched(Data):
     """A prestarted process has no rank, so it may print the text even if only rank 0 must."""
     ports: dict[str, int] = {}
     has_hub_cache: bool = False
+    notes_rings: bool = False
+    """Its keeper says when it makes an io_uring. One of release 0.9.0 does not, so it may have one."""
 
     @classmethod
     def decode(cls, record: bytes) -> "Launched":
@@ -227,7 +230,11 @@ class LaunchSpecBuilder:
                 binds += [(source, each, key == "cache_dir") for each in (path, f"{SERVER_HOME}/{private}")]
             # A daemon is outside the server's namespace, and knows only the machine's own paths.
             seen_at[key] = f"{SERVER_HOME}/{private}" if confined and not runtime.daemon else path
+        # It knows only the machine's names for GPUs too. What `docker run` hands on is for the container.
+        is_wrapper = runtime.daemon and not container_client([*map(str, runtime.command)])
+        gpus = ",".join(given.devices if is_wrapper else given.share.names)
         values = self._values(start, name, runtime, given, seen_at)
+        outside, values = ({"gpu_devices": each} | values for each in (",".join(given.devices), gpus))
         environment = {
             **{key: os.environ[key] for key in INHERITED if key in os.environ},
             **order_variable(given.by_bus),
@@ -241,7 +248,7 @@ class LaunchSpecBuilder:
             **({} if runtime.daemon else {"WEIGHTLINE_SCRATCH_DIR": SCRATCH}),
             "WEIGHTLINE_VERSION": start.spec.version,
             "WEIGHTLINE_MACHINE": self._config.name,
-            "CUDA_VISIBLE_DEVICES": str(values["gpu_devices"]),
+            "CUDA_VISIBLE_DEVICES": gpus,
             GPUS_VARIABLE: ",".join(given.devices),
             START_VARIABLE: start.replica_id,
             **({MEMBER_VARIABLE: start.name} if start.member else {}),
@@ -273,16 +280,17 @@ class LaunchSpecBuilder:
             starts_up_on_stdout=runtime.prestart and runtime.ready.stdout is not None,
             ports=dict(given.ports),
             has_hub_cache=given.hub is not None,
+            notes_rings=True,
         )
         if launched.starts_up_on_stdout:
             ready_text = runtime.ready.stdout
-        texts = {key: str(value) for key, value in values.items()}
+        texts = {key: str(value) for key, value in (outside if runtime.daemon else values).items()}
         if hooks := {key: hook.as_text() for key, hook in runtime.hooks.items()}:
             where = self._config.host, given.probe_address, given.port or 0, launched.listens
             launched = replace(launched, hooks=ServerHooks(hooks, texts, (*runtime.params,), *where))
         if daemon := runtime.daemon:
             launched = replace(launched, clean_up=clean_up_of(daemon, environment, texts))
-        command, mounted = self._command(start, runtime, given, values)
+        command, mounted = self._command(start, runtime, given, outside, values)
         exposure = Exposure(
             store=str(self._root),
             own=self._own,
@@ -342,16 +350,22 @@ class LaunchSpecBuilder:
         return replace(launched, start=start, hooks=hooks, head_port=0 if start.rank else head_port)
 
     def _command(
-        self, start: Start, runtime: Runtime, given: Allotment, values: dict[str, object]
+        self,
+        start: Start,
+        runtime: Runtime,
+        given: Allotment,
+        values: dict[str, object],
+        inside: dict[str, object],
     ) -> tuple[list[str], list[str]]:
-        """As `containers.confine`."""
+        """As `containers.confine`. `values` has the machine's names for the GPUs."""
+        command = [fill(word, inside) for word in runtime.command]
         usual, filled, fixed = (
             [fill(word, values | params) for word in runtime.command]
             for params in (runtime.params, {}, dict.fromkeys(start.spec.params, "\0"))
         )
         if not runtime.daemon:
             containers.refuse_unmanaged(usual)
-            return filled, []
+            return command, []
         settings = [*runtime.command, *runtime.env.values()]
         containers.refuse_climbing(
             *([fill(word, each) for word in settings] for each in (values | runtime.params, values))
@@ -359,7 +373,7 @@ class LaunchSpecBuilder:
         copies, in_memory = given.copies.values(), self._in_memory
         gpus = given.devices, given.share.names
         limits = containers.Limits(copies, given.cache_dir, in_memory, runtime.scratch_bytes, *gpus)
-        return containers.confine(fixed, filled, limits)
+        return containers.confine(fixed, filled, command, limits)
 
     def _values(
         self, start: Start, name: str, runtime: Runtime, given: Allotment, seen_at: dict[str, str]
@@ -385,7 +399,6 @@ class LaunchSpecBuilder:
             HOOK_TOKEN: os.urandom(16).hex() if HOOK_TOKEN in runtime.placeholders else "",
             "host": given.listen,
             "gpus": len(start.gpus),
-            "gpu_devices": ",".join(given.devices if runtime.daemon else given.share.names),
             "start_id": start.replica_id,
             "version": spec.version,
             "deployment": start.deployment or spec.version.rpartition(":")[0],

@@ -242,7 +242,7 @@ class Supervisor:
 
     def _read_notes(self) -> None:
         notes = self._keeper.notes
-        if notes.has_ring and not self._has_ring:
+        if (notes.has_ring or not self._launched.notes_rings) and not self._has_ring:
             self._has_ring = True
             self._emit(events.RingMade(self._id))
         if notes.status is None and not (notes.killed or notes.stopped):
