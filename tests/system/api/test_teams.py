@@ -36,6 +36,7 @@ NAMING_NOTHING = {
     *("spans", "made_for"),  # The second is only compared with the version of the deployment's own starts.
     "focus",  # Like a search, it finds nothing of another team's.
     *("mirrored", "progress", "keep_if_damaged"),
+    "in_force",  # It adds only the rules on names that the team may use.
 }
 UNLOGGED = {
     *("create_starts", "stop_start", "stop_starts", "steer_pods", "describe_nodes"),
