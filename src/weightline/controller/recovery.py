@@ -101,6 +101,8 @@ class Recovery:
         self._uploading = Chore(_SAVE_EVERY_S, _ORIGIN_RETRY_S)
         self._mirroring = Chore(_SAVE_EVERY_S)
         self._serials: tuple[int, dict[str, str]] | None = None
+        self._compared = 0, 0
+        """The generation and the load of the catalog with which the facts were last compared."""
         self._problem = self._upload_problem = ""
         self._relapses = 0
         """How often the catalog has taken in a record that is older than the facts."""
@@ -199,6 +201,9 @@ class Recovery:
                 facts = replace(facts, has_noted_all=True)
         if findings := dict(_findings_in(transitions, seen, catalog.recovering)):
             facts = facts.merged(Lasting(findings=findings))
+        if self._compared != (load := (catalog.generation, catalog.loads)) and self._is_catalog_whole():
+            self._compared = load
+            facts = facts.merged(_undone_in(catalog.state, self.facts, seen))
         if settings := dict(_settings_in(transitions, seen)):
             facts = facts.merged(Lasting(settings=settings))
         if any(type(new) is Site for _, new in transitions):
@@ -207,6 +212,12 @@ class Recovery:
             )
         if facts != Lasting(self._lasting.cluster):
             self.remember(facts)
+
+    def _is_catalog_whole(self) -> bool:
+        """Whether a fact that it lacks was undone, and not lost."""
+        catalog = self._catalog
+        is_lacking = catalog.recovering or catalog.state.deleted_deployments.awaits_facts
+        return catalog.loaded and self._recalled.is_set() and not is_lacking
 
     def notices(self) -> list[str]:
         return [_DRILL_NOTICE] * self.is_drill + self._progress()
@@ -778,6 +789,18 @@ def _cordons_in(
             )
             if _is_cordoned(new) != was_set:
                 yield new.name, Cordon(seen, _is_cordoned(new))
+
+
+def _undone_in(state: CatalogState, facts: Lasting, seen: tuple[int, int]) -> Lasting:
+    """The uncordons and the repairs that no transition has shown, as when this controller was down."""
+    machines = filter(None, map(state.machines.get, facts.cordoned))
+    versions = filter(
+        None, (state.versions.get(name) for name, each in facts.findings.items() if each.hashes)
+    )
+    return Lasting(
+        cordons={each.name: Cordon(seen, False) for each in machines if not _is_cordoned(each)},
+        findings={each.name: Finding(seen, ()) for each in versions if not each.damage},
+    )
 
 
 def _is_cordoned(machine: Machine) -> bool:

@@ -16,6 +16,7 @@ from tests.support.simulation.names import SharedNames
 from tests.support.simulation.nodes import Machine
 from weightline.controller.api import deployments, starts, stops, tokens
 from weightline.controller.api.paging import PageQuery
+from weightline.etcd import lasting
 from weightline.etcd.lasting import Lasting
 from weightline.origin import layout
 from weightline.records import commands
@@ -24,6 +25,7 @@ from weightline.records.joining import DAY_S
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.teams import TokenBody, hash_of
+from weightline.records.versions import Damage
 from weightline.records.views import StartsBody, StopBody
 from weightline.sites import shares
 
@@ -168,6 +170,29 @@ async def so_does_that_of_a_machine_that_the_backup_lacks_and_that_reports_late(
     process.resume()
     await asyncio.sleep(30)
     assert a.state.machines["m1"].duty is Duty.CORDONED
+
+
+@story
+async def what_was_undone_while_a_controller_was_down_stays_so_in_its_list(world: SharedNames) -> None:
+    (a,) = await _sites(world, "a")
+    (file,), absent = a.state.versions["m:1"].manifest.files, a.controllers[0]
+    damage = (Damage(file.path, file.sha256),)
+    await a.confirm(commands.SetDuty(("m0",), Duty.CORDONED))
+    await a.confirm(commands.RecordDamage("m:1", (), damage))
+    await asyncio.sleep(1)
+    before = lasting.recall(absent.core.config)
+    assert before.cordoned and before.findings["m:1"].hashes
+    await a.confirm(commands.SetDuty(("m0",), Duty.ACTIVE))
+    await a.confirm(commands.RecordDamage("m:1", damage, ()))
+    await asyncio.sleep(1)
+    a.kill()
+    lasting.remember(absent.core.config, before)
+    world.fleet.cut("a")
+    for each in a.controllers:
+        each.boot()
+    await asyncio.sleep(10)
+    after = lasting.recall(absent.core.config)
+    assert not (after.cordoned or after.findings["m:1"].hashes)
 
 
 @story
