@@ -239,7 +239,9 @@ def _introduce(
     if new is None or old in [member.name for member in members]:
         new, members = _expect(client, replicas, old, endpoint, dir, name)
     home = dir / new.name
-    update_cluster_file(dir, members)
+    voters = members_of(replica for replica in replicas if replica.state == "voting")
+    # A sole controller serves until its successor votes.
+    update_cluster_file(dir, members if any(each in members for each in voters) else [*members, *voters])
     if json:
         return print_json({"name": new.name, "host": endpoint.host, "folder": str(home)})
     print(f"Move {home} to {endpoint.host}, and copy {FILES_TO_COPY} into it from a running controller.")

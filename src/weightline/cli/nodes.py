@@ -178,8 +178,9 @@ def agent(
 
     home = config_file(dir).parent
     machine.check_owner(home)
+    controllers = [url for urls in join or () for url in urls.split(",")]
     if renew:
-        machine.renew(home)
+        machine.renew(home, controllers)
         return
     if runtimes:
         load_runtimes(runtimes.expanduser())
@@ -200,12 +201,12 @@ def agent(
         {key: value for key, value in given.items() if value is not None} | machine.gateway_settings(gateway),
         host,
         port,
-        [url for urls in join or () for url in urls.split(",")],
+        controllers,
         token_file,
     )
     logs.configure(settings.name)
     if settings.api:
-        keep_renewing(lambda: machine.renew(home), REFUSED)
+        keep_renewing(lambda: machine.renew(home, controllers), REFUSED)
     run(settings, home / config.CONFIG_NAME)
 
 

@@ -120,10 +120,10 @@ def _also_dialling(agent: AgentConfig, join: Sequence[str]) -> AgentConfig:
     return msgspec.structs.replace(agent, controllers=(*agent.controllers, *unknown))
 
 
-def renew(home: Path) -> None:
+def renew(home: Path, join: Sequence[str] = ()) -> None:
     """Takes a new certificate, the origin's current token and the controllers' current addresses."""
     agent = config.load(home / CONFIG_NAME, AgentConfig)
-    admission = _ask_to_renew(agent)
+    admission = _ask_to_renew(agent, join)
     if (renewed := _accept(agent, admission)) != agent:
         config.save(home / CONFIG_NAME, renewed, durable=True)
 
@@ -154,10 +154,10 @@ def _urls(join: Sequence[str]) -> list[str]:
     return [Endpoint.parse("--join", url, CONTROLLER_PORT).url for url in join]
 
 
-def _ask_to_renew(agent: AgentConfig) -> Admission:
+def _ask_to_renew(agent: AgentConfig, join: Sequence[str]) -> Admission:
     """The running agent hears at once of a controller's replacement, and the configuration only here."""
     credentials = Credentials(agent.credentials)
-    lists = KnownControllers.load(credentials).api, agent.api
+    lists = KnownControllers.load(credentials).api, agent.api, _urls(join)
     if not (urls := list(dict.fromkeys(url for each in lists for url in random.sample(each, len(each))))):
         raise WeightlineError(Code.BAD_CONFIG, "this agent did not enrol, so it has nothing to renew")
     return joining.renew_at_any(agent.name, credentials, urls)

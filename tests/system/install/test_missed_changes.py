@@ -4,6 +4,7 @@ import json
 import secrets
 import shutil
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -75,6 +76,25 @@ def test_a_machine_that_was_off_finds_the_controllers_that_it_is_told_to_join():
         real.start("agent", "gpu1", "--join", real.host("c0"), "--gpus", 5)
         with real.client() as client:
             eventually(lambda: client.get_machine("gpu1").gpus == 5)
+
+
+def test_a_machine_that_was_off_renews_at_the_controller_that_it_is_told_to_join():
+    with real_cluster(controllers=1) as real:
+        real.join("gpu1")
+        real.await_ready("gpu1")
+        real.stop("gpu1")
+        path = real.root / "gpu1/config.toml"
+        path.write_text(path.read_text().replace(real.host("c0") + ":", real.host("gone") + ":"))
+        assert real.start("agent", "gpu1", "--join", real.host("c0"), "--renew").wait() == 0
+        assert real.host("gone") + ":" not in path.read_text()
+
+
+def test_a_mistyped_successor_of_a_sole_controller_is_replaced_in_turn():
+    with real_cluster(controllers=1) as real:
+        real.run("catalog", "replace", "c0", real.host("typo"), "--dir", real.setup)
+        real.run("catalog", "replace", "c1", real.host("c2"), "--dir", real.setup)
+        urls = json.loads((real.setup / "cluster.json").read_text())["api"]
+        assert [urlsplit(url).hostname for url in urls] == [real.host("c2"), real.host("c0")]
 
 
 def test_a_controller_that_is_newer_than_the_backup_is_still_shut_out_once_it_is_replaced():
