@@ -44,6 +44,7 @@ _PAUSE_S = 1.0
 _PATIENCE_S = 45.0
 _READING_PATIENCE_S = 1800.0
 """For a controller that has to read a large file at the origin first."""
+_FIRST_RUN: dict[str, int] = {}
 
 log = logging.getLogger(__name__)
 
@@ -78,7 +79,7 @@ class Publisher:
             store.bucket.given_token = token
 
     @contextmanager
-    def renewing(self, next_pass: Callable[[], str | None]) -> Iterator[None]:
+    def renewing(self, next_token: Callable[[], str]) -> Iterator[None]:
         """A pass lasts minutes. Each store is shown each new one, for the uploads that keep an old one."""
 
         async def show() -> None:
@@ -86,10 +87,10 @@ class Publisher:
             await asyncio.gather(*(exists(each.bucket, WITNESS) for each in stores), return_exceptions=True)
 
         def renew() -> None:
-            while is_pass(self.token) and not ended.wait(RENEW_S):
+            while not ended.wait(RENEW_S):
                 with suppress(WeightlineError):
-                    if renewed := next_pass():
-                        self.use(renewed)
+                    self.use(renewed := next_token())
+                    if is_pass(renewed):
                         _run(show())
 
         ended = threading.Event()
@@ -268,6 +269,13 @@ def _run(work: Coroutine[Any, Any, T]) -> T:
 
     Ctrl-C lets the work clean up.
     """
+    if _FIRST_RUN.setdefault("pid", os.getpid()) != os.getpid():
+        work.close()
+        message = (
+            "this process was forked from one that had already used the origin, and the storage library's "
+            'threads do not survive a fork; start it with the method "spawn" or "forkserver"'
+        )
+        raise WeightlineError(Code.BAD_REQUEST, message)
     runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
     loop = runner.get_loop()
     task = loop.create_task(work)

@@ -3,7 +3,7 @@
 import json
 import ssl
 import threading
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -12,6 +12,7 @@ from weightline.cli import gate
 from weightline.client import Client, Code, WeightlineError
 from weightline.net.pki.authority import Authority
 from weightline.net.pki.identity import Role
+from weightline.records.teams import TOKEN_PREFIX
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -167,3 +168,15 @@ def test_the_gate_follows_its_token_and_its_authority(files, monkeypatch):
     token.write_text("new\n")
     files.trust(files.old, files.new)
     assert ask(made[0]) == (server.url, "new")
+
+
+@pytest.mark.parametrize("origin", ["s3://weights", "https://origin.test"])
+def test_only_the_own_origin_needs_a_role_that_gets_a_pass(tmp_path, monkeypatch, origin):
+    def refuse(*_, **__):
+        raise WeightlineError(Code.FORBIDDEN, "this needs the publish or the admin token")
+
+    cluster = {"api": ["http://127.0.0.1:1"], "token": f"{TOKEN_PREFIX}reader", "origin": origin}
+    (path := tmp_path / "cluster.json").write_text(json.dumps(cluster))
+    monkeypatch.setattr(Client, "call", refuse)
+    with pytest.raises(WeightlineError, match="publish") if "https" in origin else nullcontext():
+        assert Client.from_file(path)._publisher

@@ -1,6 +1,8 @@
 """Making, using and revoking named tokens, in a lab of two sites."""
 
+import json
 import subprocess
+import sys
 import tomllib
 from contextlib import suppress
 from http.client import HTTPException
@@ -11,7 +13,7 @@ from tests.support.clusters.api import Http
 from tests.support.clusters.local import eventually, weightline, weightline_json, write_model
 from tests.support.clusters.sites import await_state, refusal_of, run_in
 from tests.support.clusters.teams import client_with, file_with
-from weightline.client import ClusterFile
+from weightline.client import Client, ClusterFile
 from weightline.controller.api.server import ROUTES
 from weightline.origin import layout
 from weightline.origin.server import STAND_IN_BUCKET
@@ -164,3 +166,51 @@ def test_a_controller_that_is_cut_off_serves_a_named_token_nothing(up):
     assert Http(cluster, 2)("GET", "/metrics").status == 200
     cluster.fault("heal", "c2")
     eventually(lambda: doomed("GET", "/v1/openapi.json").status == 401)
+
+
+def test_a_publish_goes_on_with_the_token_that_its_file_has_by_then(lab, tmp_path):
+    """The origin never knew the first, as it no longer does at the end of a rotation."""
+    described = json.loads(file_with(lab, lab.client("s0")._access.current().cluster.token).read_text())
+    (path := tmp_path / "cluster.json").write_text(json.dumps(described | {"origin_token": "0" * 48}))
+    client = Client.from_file(path)
+    read = client._saved_version
+
+    def rotate_and_read(*arguments):
+        path.write_text(json.dumps(described))
+        return read(*arguments)
+
+    client._saved_version = rotate_and_read
+    assert client.publish("rotated:1", write_model(tmp_path / "m", {"w.bin": 1000}), warm=0).files
+
+
+FORKING = """
+import os, sys
+from weightline.client import Client, WeightlineError
+client = Client.from_file(sys.argv[1])
+client.publish("forked:1", sys.argv[2], warm=0)
+if not os.fork():
+    try:
+        client.pull("forked:1", sys.argv[2] + "-pulled")
+        print("pulled")
+    except WeightlineError as error:
+        print(error)
+    sys.stdout.flush()
+    os._exit(0)
+os.wait()
+"""
+
+
+@pytest.fixture(scope="module")
+def said_by_forked_worker(lab, tmp_path_factory) -> str:
+    model = write_model(tmp_path_factory.mktemp("fork") / "m", {"w.bin": 1000})
+    words = [sys.executable, "-c", FORKING, file_with(lab, make(lab, "forker", "--role", "admin")), model]
+    return subprocess.run(words, capture_output=True, text=True, check=True).stdout
+
+
+def test_a_forked_worker_does_not_blame_the_origin(said_by_forked_worker):
+    assert "pulled" in said_by_forked_worker or "was forked" in said_by_forked_worker
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="obstore's threads do not survive a fork")
+def test_a_forked_worker_pulls_after_its_parent_has_used_the_origin(said_by_forked_worker):
+    assert said_by_forked_worker == "pulled\n"

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack, overload
 
@@ -111,8 +111,8 @@ class VersionCalls(MirrorCalls):
             options["base"] = self._latest_base(version)
             options["base_dir"] = options["base"] and options.get("base_dir")
         only_in, guests = (tuple(sorted({*names_in(given)})) for given in (only_in, allow_guest))
-        with self._with_a_pass(publisher := self._publisher):
-            return publisher.publish(
+        return self._at_origin(
+            lambda publisher: publisher.publish(
                 version,
                 source,
                 saved=self._saved_version,
@@ -135,6 +135,7 @@ class VersionCalls(MirrorCalls):
                 ),
                 **options,
             )
+        )
 
     def pull(
         self, version: str, folder: AnyPath, *, on_progress: "Callable[[PublishProgress], None] | None" = None
@@ -144,8 +145,9 @@ class VersionCalls(MirrorCalls):
         The folder gets no file until all are verified, and nothing in it is replaced.
         """
         saved = self._readable(version, "`pull`")
-        with self._with_a_pass(publisher := self._publisher):
-            publisher.pull(saved, folder, self._mirrors_to_write(), on_progress)
+        self._at_origin(
+            lambda publisher: publisher.pull(saved, folder, self._mirrors_to_write(), on_progress)
+        )
         return saved
 
     def save_version(
@@ -252,8 +254,7 @@ class VersionCalls(MirrorCalls):
                 raise WeightlineError(Code.BAD_REQUEST, "--signed-by needs a version, as NAME:TAG")
             key, results = read_key(signed_by), self.verify(machines, version=version)
             saved = self._readable(version, "--signed-by")
-            with self._with_a_pass(publisher := self._publisher):
-                publisher.check_signature(saved, key, self._mirrors_to_write())
+            self._at_origin(lambda publisher: publisher.check_signature(saved, key, self._mirrors_to_write()))
             return results
         body = views.VerifyBody(names_in(machines), version)
         reply = self._long_call("/v1/verifications", Page[views.Verified], body)
@@ -270,8 +271,7 @@ class VersionCalls(MirrorCalls):
         cluster, settings = reach.cluster, (reach.cluster, reach.authorities)
         if cluster.origin is None:
             raise WeightlineError(Code.BAD_CONFIG, "this needs a cluster file that names the `origin`")
-        token = cluster.origin_token or cluster.token
-        given = self._origin_pass() or token
+        given = self._origin_token()
         if self._publishing is None or self._publishing[1] != settings:
             self._publishing = (
                 Publisher(cluster.origin, given, cluster.ca_file, cluster.origin_options),
@@ -280,26 +280,37 @@ class VersionCalls(MirrorCalls):
         self._publishing[0].use(given)
         return self._publishing[0]
 
-    def _origin_pass(self) -> str | None:
+    def _origin_token(self) -> str:
+        """A named token is exchanged for a pass. A bucket needs none, and only some roles get one."""
         cluster = self._access.current().cluster
-        if not (cluster.origin_token or cluster.token).startswith(TOKEN_PREFIX):
-            return None
-        return self.at(None).call("GET", "/v1/origin-pass", OriginPass).token
-
-    @contextmanager
-    def _with_a_pass(self, publisher: "Publisher") -> Iterator[None]:
+        if not (token := cluster.origin_token or cluster.token).startswith(TOKEN_PREFIX):
+            return token
         try:
-            with publisher.renewing(self._origin_pass):
-                yield
+            return self.at(None).call("GET", "/v1/origin-pass", OriginPass).token or token
         except WeightlineError as error:
-            cluster = self._access.current().cluster
-            had_pass = publisher.token not in (cluster.origin_token, cluster.token)
-            if not (had_pass and TOKEN_UNKNOWN_AT_ORIGIN in str(error)):
+            if error.reason.code is not Code.FORBIDDEN or (cluster.origin or "").startswith("http"):
+                raise
+        return token
+
+    def _at_origin(self, work: "Callable[[Publisher], Reply]", may_repeat: bool = True) -> Reply:
+        """Work that a rotation of tokens interrupts begins again, and skips the files that are done."""
+        from weightline.origin.passes import is_pass
+
+        first = (publisher := self._publisher).token
+        try:
+            with publisher.renewing(self._origin_token):
+                return work(publisher)
+        except WeightlineError as error:
+            if TOKEN_UNKNOWN_AT_ORIGIN not in str(error):
+                raise
+            if may_repeat and (is_pass(first) or self._origin_token() != first):
+                return self._at_origin(work, may_repeat=False)
+            if not is_pass(first):
                 raise
             message = (
-                f"the origin at {cluster.origin} does not know the pass that the controllers gave for this "
-                "token, or it has ended; if the token is still valid, upgrade the origin, or check that it "
-                "has the controllers' clock and write token"
+                f"the origin at {self._access.current().cluster.origin} does not know the pass that the "
+                "controllers gave for this token, or it has ended; if the token is still valid, upgrade the "
+                "origin, or check that it has the controllers' clock and write token"
             )
             raise WeightlineError.of(replace(error.reason, message=message)) from None
 
