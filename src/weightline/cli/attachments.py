@@ -46,7 +46,7 @@ def detach(
     Args:
         target: A deployment, or a start's id.
         name: The name under which it was attached.
-        wait: Return once no server has its files.
+        wait: Return once no server has its files. Fail if a lost server may still have them.
     """
     client = Client.from_file(cluster)
     _show(client, target, client.detach(target, name), wait, json)

@@ -1,16 +1,16 @@
 """Waiting for starts, in lines that also suit a pipe or a log."""
 
 import sys
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection
 from contextlib import suppress
-from urllib.parse import urlencode
 
 from weightline.cli.output import printable
 from weightline.client import Client
+from weightline.client.calls.attachments import starts_of
 from weightline.records.attachment_views import AttachmentView
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.starts import ENDED_STATES, State
-from weightline.records.views import DeploymentView, Page, StartView
+from weightline.records.views import DeploymentView, StartView
 
 LOOK_S = 5.0
 _MOST_LOOKED_AT = 100
@@ -54,21 +54,12 @@ def require_exited(client: Client, stopped: list[StartView], **named: str | None
     lost = {start.id: start for start in client.lookup(ids) if start.may_still_run is not False}
     for field, name in named.items():
         if name is not None:
-            lost |= {start.id: start for start in _lost_of(client, field, name) if start.may_still_run}
+            lost |= {
+                start.id: start for start in starts_of(client, field, name, State.LOST) if start.may_still_run
+            }
     if first := next(iter(lost.values()), None):
         raise WeightlineError(
             Code.MACHINE_SILENT,
             f"{len(lost)} lost server{'s' * (len(lost) > 1)} may still run, such as {first.id} on "
             f"{first.machine}; each is stopped if its machine is heard from again",
         )
-
-
-def _lost_of(client: Client, field: str, name: str) -> Iterator[StartView]:
-    """`Client.starts` would point out that a deleted deployment is unknown."""
-    query: dict[str, str | None] = {field: name, "state": State.LOST}
-    while True:
-        page = client.call("GET", f"/v1/starts?{urlencode(query)}", Page[StartView])
-        yield from (start for start in page.items if getattr(start, field) == name)
-        if page.next is None:
-            return
-        query["cursor"] = page.next

@@ -338,6 +338,8 @@ class Start(Data, tag="start"):
     """Its server's further ports. If a leader of 0.8.0 drops them, the next one has them from a report."""
     to_replace: bool = False
     """How 0.9.0 recorded a restart. Nothing sets it, and only `editions.carry_over` acts on it."""
+    lost_with: tuple[str, ...] = ()
+    """The attachments that its server had been given when it was lost."""
 
     @property
     def waits_from(self) -> float:

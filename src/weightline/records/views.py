@@ -176,6 +176,8 @@ class StartView(View):
     """When it last ceased to be a standby. Its wait counts from then."""
     ports: dict[str, int] = {}
     """The further ports on the host of `endpoint`, by the name in its runtime's `{port.NAME}`."""
+    may_still_have: tuple[str, ...] | UnsetType = UNSET
+    """A `lost` start's attachments, until its machine answers or an operator declares that dead."""
 
 
 class StartsBody(Body):

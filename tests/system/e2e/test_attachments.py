@@ -121,3 +121,45 @@ def test_through_another_site(cluster: LocalCluster) -> None:
     assert [(each["id"], each["site"]) for each in merged["items"] + merged["unconfirmed"]] == [
         (replica.id, "s1")
     ]
+
+
+def test_a_detach_is_not_complete_while_a_lost_server_has_the_attachment(up: Up, tmp_path) -> None:
+    cluster = up(machines=1, controllers=1, dead_after_s=5, runtimes=write_runtimes(tmp_path))
+    publish(cluster, "m:1")
+    adapter(cluster, "sql:1")
+    client = cluster.client()
+    client.scale("chat", "m:1", 1, runtime="web", drain_s=0)
+    client.wait_for_attachment("chat", client.attach("chat", "sql", "sql:1"), PATIENCE_S)
+    (replica,) = client.endpoints("chat")
+    cluster.fault("cut", replica.machine)
+    detached = client.detach("chat", "sql")
+    with pytest.raises(WeightlineError, match=f"lost server {replica.id}"):
+        client.wait_for_attachment("chat", detached, PATIENCE_S)
+    assert "sql" in loaded_by(replica)
+    cluster.fault("heal", replica.machine)
+    eventually(lambda: not client.get_start(replica.id).may_still_have)
+    assert client.wait_for_attachment("chat", detached, PATIENCE_S).state == "detached"
+
+
+def test_a_detach_waits_for_the_servers_of_a_deleted_deployment(cluster: LocalCluster) -> None:
+    adapter(cluster, "last:1")
+    client = cluster.client()
+    client.scale("going", "m:1", 1, runtime="web", drain_s=3)
+    client.wait_for_attachment("going", client.attach("going", "sql", "last:1"), PATIENCE_S)
+    detached = client.detach("going", "sql")
+    (replica,) = client.delete_deployment("going")
+    client.wait_for_attachment("going", detached, PATIENCE_S)
+    assert not client.get_start(replica.id).attachments
+
+
+def test_a_deployment_is_found_when_a_proxy_has_decoded_the_slashes_in_its_name(
+    cluster: LocalCluster,
+) -> None:
+    http, path = Http(cluster), "/v1/deployments/search/chat"
+    cluster.client().scale("search/chat", "m:1", 0, runtime="web")
+    assert http("GET", path).body["name"] == "search/chat"
+    assert cluster.client().attach("search/chat", "sql", "m:1")
+    assert http("GET", f"{path}/attachments/sql").body["version"] == "m:1"
+    assert [http("GET", f"{path}/{word}").status for word in ("releases", "endpoints")] == [200, 200]
+    assert http("DELETE", f"{path}/cache").status == 405
+    assert http("DELETE", path).status == 200

@@ -107,6 +107,16 @@ class Renderer:
             reloaded_at=start.reloaded.at if start.reloaded else None,
             team=(team_of(start, self._state.teams) if self._state.teams else start.spec.team) or None,
             may_still_run=self._may_still_run(start) if start.state is State.LOST else UNSET,
+            may_still_have=start.lost_with if start.lost_with and self._is_unheard(start) else UNSET,
+        )
+
+    def _is_unheard(self, lost: Start) -> bool:
+        """Once a server has been adopted, its new start answers for it."""
+        return any(
+            (machine := self._state.machines.get(name))
+            and (member_id(lost.server_id, rank) if lost.group else lost.server_id) in machine.lost
+            and not machine.is_given_up
+            for rank, name in enumerate(lost.machines)
         )
 
     def _may_still_run(self, lost: Start) -> bool:

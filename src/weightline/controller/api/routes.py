@@ -18,6 +18,9 @@ ACCEPTED_TOKENS: dict[Role, tuple[Role, ...]] = {
     "admin": ("admin",),
 }
 """For a call of each role. The token of the Kubernetes gate controller opens its own calls and no others."""
+_WORDS_OF_CALLS = "releases|rollback|promote|endpoints|attachments|cache"
+_DEPLOYMENT = f"/v1/deployments/{{name:[^/]+(?:/(?!(?:{_WORDS_OF_CALLS})(?:/|$))[^/]+)?}}"
+"""A proxy may have decoded the slash in TEAM/NAME. Only the word of a call cannot be such a NAME."""
 
 
 class Lane(StrEnum):
@@ -76,7 +79,7 @@ class Routes(list[Route]):
         also: tuple[Role, ...] = (),
     ) -> Callable[[Handler], Handler]:
         def declare(handler: Handler) -> Handler:
-            method, pattern = line.split()
+            method, pattern = line.replace("/v1/deployments/{name}", _DEPLOYMENT).split()
             takes = get_type_hints(handler, include_extras=True)
             gives = takes.pop("return")
             del takes["api"]

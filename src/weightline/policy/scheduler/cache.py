@@ -110,6 +110,8 @@ class SchedulerCache:
         ended = replace(
             start, state=state, reason=reason, endpoint=None, ports={}, stop_at=None, ended_at=self.now
         )
+        if state is State.LOST and (bindings := self.state.bindings_on.get(start.name)):
+            ended = replace(ended, lost_with=tuple(sorted({b.alias for b in bindings.values() if b.leases})))
         if start.name in self.state.starts:
             self.write(Deletion(Start, start.name))
         self.write(EndedStart(start.name, ended))
