@@ -294,21 +294,20 @@ class VersionCalls(MirrorCalls):
 
     def _at_origin(self, work: "Callable[[Publisher], Reply]", may_repeat: bool = True) -> Reply:
         """Work that a rotation of tokens interrupts begins again, and skips the files that are done."""
-        from weightline.origin.passes import is_pass
-
-        first = (publisher := self._publisher).token
+        first, cluster = (publisher := self._publisher).token, self._access.current().cluster
+        is_pass = first not in (cluster.origin_token, cluster.token)
         try:
             with publisher.renewing(self._origin_token):
                 return work(publisher)
         except WeightlineError as error:
             if TOKEN_UNKNOWN_AT_ORIGIN not in str(error):
                 raise
-            if may_repeat and (is_pass(first) or self._origin_token() != first):
+            if may_repeat and (is_pass or self._origin_token() != first):
                 return self._at_origin(work, may_repeat=False)
-            if not is_pass(first):
+            if not is_pass:
                 raise
             message = (
-                f"the origin at {self._access.current().cluster.origin} does not know the pass that the "
+                f"the origin at {cluster.origin} does not know the pass that the "
                 "controllers gave for this token, or it has ended; if the token is still valid, upgrade the "
                 "origin, or check that it has the controllers' clock and write token"
             )
