@@ -26,7 +26,7 @@ folder, so a loss of the folder takes them too.
 
 It costs one more write for each file in each store. It also costs some redundancy. A version that no answering catalog has, and that shares a
 file with the purged one, used to be safe until its hold, its claim and its spare were all lost. Now the loss of its entry is enough,
-until the next sweep writes that again.
+until the next sweep writes that again. That has [since been mended](roll-of-clusters.md).
 
 ## The sweep
 

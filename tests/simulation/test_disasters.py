@@ -15,7 +15,7 @@ async def with_everyones_retirements(self, stores):
     return (await whole_facts(self, stores)).merged(recovery.Lasting(retired=retired))
 recovery.Recovery._whole_facts = with_everyones_retirements
 """,
-    "another cluster's files were deleted": "purging.users_of = lambda *_: ()",
+    "another cluster's files were deleted": "other_users.users_of = lambda *_: ()",
     "a machine that is gone is awaited": "machines.stop_awaiting = lambda cache, name: None",
 }
 
@@ -33,7 +33,7 @@ def test_a_retirement_reaches_an_origin_that_has_just_come_back():
 
 @pytest.mark.parametrize("invariant", DISASTER_BREAKAGES)
 def test_the_simulation_of_disasters_notices(invariant):
-    imports = "from weightline.controller import purging, recovery\n"
+    imports = "from weightline.controller import other_users, recovery\n"
     imports += "from weightline.policy.scheduler import machines"
     # That one takes a takeover, a machine that stays away, and then a restore.
     seeds = 24 if "awaited" in invariant else 8

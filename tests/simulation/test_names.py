@@ -10,7 +10,7 @@ BREAKAGES = {
     "a name has two contents": """
 from weightline.origin.store import Origin
 from weightline.sites.names import SharedNames, _versions_in
-async def blindly(self, claim):
+async def blindly(self, claim, *_):
     return claim
 make_known = SharedNames.make_known
 SharedNames.prepare = lambda self, command: make_known(self, _versions_in(command))

@@ -18,8 +18,10 @@ from weightline.catalog.catalog import Catalog
 from weightline.common import checked_json
 from weightline.common.waiting import within
 from weightline.etcd.gossip import Membership
-from weightline.origin import layout
+from weightline.origin import layout, neighbours
 from weightline.origin.bucket import Bucket
+from weightline.origin.every_store import ask_each
+from weightline.origin.neighbours import LISTED
 from weightline.origin.stores import Stores
 from weightline.origin.uses import STILL_INDEXED
 from weightline.records.levels import INDEX_LEVEL
@@ -27,6 +29,7 @@ from weightline.records.mirrors import Mirror
 from weightline.records.reasons import Code, WeightlineError
 
 LOOK_EVERY_S = 1.0
+CHECK_EVERY_S = 5.0
 PATIENCE_S = 2.0
 CLOSED_PATIENCE_S = 10.0
 """For a sole controller, which a slow origin would otherwise keep closed."""
@@ -50,7 +53,8 @@ class Beacon:
         self._cluster = cluster
         self._recalled = recalled
         """The mirrors that this controller knows of while the catalog is closed."""
-        self._told: dict[Bucket, Membership] = {}
+        self._told: dict[Bucket, tuple[Membership, float]] = {}
+        """With when the store was last seen to have it."""
         self._rivals: dict[Bucket, dict[str, float]] = {}
         """The keys of later generations, and when each was first read."""
         self._writing = defaultdict[Bucket, asyncio.Lock](asyncio.Lock)
@@ -68,12 +72,22 @@ class Beacon:
             await asyncio.sleep(LOOK_EVERY_S)
 
     async def look(self, patience_s: float = PATIENCE_S) -> bool:
-        """Passes on to the replica what the origin says, and returns whether that answered in time."""
+        """Passes on to the replica what the stores say, and returns whether that is all they know.
+
+        The origin must answer. So must each mirror, if the origin has lost this cluster's records.
+        """
         with _whatever_the_origin_does():
-            async with asyncio.timeout(patience_s):
-                if self._cluster():
-                    found = await beacons_of(self._stores.origin.bucket, self._cluster())
-                    self._replica.rejoin.hear_of(found.values())
+            if cluster := self._cluster():
+                origin, *mirrors = self._stores.with_those_of(self._recalled(), but=())
+                at_origin, (copies, silent) = await asyncio.gather(
+                    within(beacons_of(origin.bucket, cluster), patience_s),
+                    ask_each(mirrors, lambda each: beacons_of(each.bucket, cluster), PATIENCE_S),
+                )
+                # A promoted store has had the list since it was a mirror.
+                is_whole = not silent or self._stores.promoted
+                if is_whole or (await within(neighbours.read(origin.bucket, cluster), patience_s))[LISTED]:
+                    lists = [each for found in (at_origin, *copies.values()) for each in found.values()]
+                    self._replica.rejoin.hear_of(lists)
                     return True
         return False
 
@@ -90,10 +104,20 @@ class Beacon:
             async with asyncio.timeout(PATIENCE_S), self._writing[bucket]:
                 own = replace(rejoin.own.membership, generation=catalog.generation)
                 is_latest = catalog.loaded and rejoin.known_generation(monotonic()) == own.generation
-                is_due = own != self._told.get(bucket) or self._rivals.get(bucket)
-                if is_latest and is_due and self._cluster():
+                if is_latest and self._cluster() and await self._is_due(bucket, own):
                     await self._write(bucket, own)
-                    self._told[bucket] = own
+                    self._told[bucket] = own, monotonic()
+
+    async def _is_due(self, bucket: Bucket, own: Membership) -> bool:
+        """A store that is emptied or set back loses what it was told."""
+        told, checked_at = self._told.get(bucket, (None, 0.0))
+        if own != told or self._rivals.get(bucket):
+            return True
+        if monotonic() < checked_at + CHECK_EVERY_S or not (own.version or self._catalog.has_lost_writes):
+            return False
+        found = await beacons_of(bucket, self._cluster())
+        self._told[bucket] = own, monotonic()
+        return all((each.generation, each.version) < (own.generation, own.version) for each in found.values())
 
     async def foretell(self, grown: Membership) -> None:
         """Comes before the commit, so that no other controller has a write of which the origin is unaware."""

@@ -13,6 +13,7 @@ from weightline.etcd.lasting import Lasting, Written
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket, Gone
 from weightline.origin.listing import read_listed, whole_sizes
+from weightline.origin.roll import COPIED
 from weightline.origin.stores import Stores
 from weightline.origin.tasks import in_parallel
 from weightline.records.reasons import Code, WeightlineError
@@ -22,8 +23,6 @@ from weightline.sites.calls import MAX_BODY_BYTES
 from weightline.sites.peers import ask_any
 
 _LISTINGS = 10
-_COPIED = "mirrored_"
-"""Keeps a mirror's lists apart from those that a restored catalog writes once it has been promoted."""
 _COPIES = 2
 """A cluster may have only one controller, and one damaged object must not undo a revocation."""
 
@@ -68,12 +67,12 @@ class LastingLists:
 
     async def copy_to(self, mirror: Bucket, controller: str, facts: Lasting) -> None:
         """For a promotion. It costs one listing while nothing has changed."""
-        await self._update(mirror, f"{layout.CATALOGS}/{facts.cluster}/{_COPIED}{controller}", facts)
+        await self._update(mirror, f"{layout.CATALOGS}/{facts.cluster}/{COPIED}{controller}", facts)
 
     async def copied_at(self, clusters: Collection[str]) -> float:
         """When this store last got one of their lists as a mirror, or 0."""
         keys = [k for each in clusters for k in await whole_sizes(self._store(), f"{layout.CATALOGS}/{each}")]
-        ids = (layout.id_in(key) for key in keys if key.split("/")[3].startswith(_COPIED))
+        ids = (layout.id_in(key) for key in keys if key.split("/")[3].startswith(COPIED))
         return max(map(layout.made_at, filter(None, ids)), default=0.0)
 
     def at(self, store: Bucket) -> "LastingLists":

@@ -1,49 +1,74 @@
-"""Telling the other clusters on the origin that this one is at work, and which versions it has."""
+"""Telling the other clusters on the stores that this one is at work, and which versions it has."""
 
 import asyncio
-import logging
-from collections import defaultdict
+from contextlib import closing
+from functools import partial
 
 from weightline.controller.basics import Basics
+from weightline.controller.roll_call import call_roll, note_attendance
+from weightline.controller.sealing import Sealer
 from weightline.etcd.lasting import Lasting
 from weightline.origin import neighbours
+from weightline.origin.every_store import StoreTasks
 from weightline.origin.neighbours import LISTED, OUTLIVED, TAKEN_OVER, key_of
+from weightline.origin.roll import Roll
+from weightline.origin.store import Origin
+from weightline.origin.stores import ANSWER_S
 from weightline.origin.tasks import in_parallel
 
 LOOK_EVERY_S = 5.0
 TICK_S = 0.2
-
-log = logging.getLogger(__name__)
+FEW_CLUSTERS = 7
+"""Among more, each calls the roll more rarely, so that the stores' load stays the same."""
 
 
 async def keep_telling_neighbours(core: Basics) -> None:
-    catalog, told = core.catalog, defaultdict[object, set[str]](set)
+    catalog, sealers, telling, calling = core.catalog, dict[Origin, Sealer](), StoreTasks(), StoreTasks()
     looked: object = None
-    while True:
-        await asyncio.sleep(TICK_S)
-        leads = catalog.loaded and core.leader() == core.config.name
-        occasion = catalog.generation, catalog.recovering, core.monotonic() // LOOK_EVERY_S
-        if leads and occasion != looked and not (core.recovery.is_drill or core.names.is_guest):
-            looked = occasion
-            try:
-                await _tell(core, told[core.origin])
-            except Exception as error:  # Nothing that the origin answers may stop the controller.
-                log.debug("cannot tell other clusters of this one yet: %s", error)
+    called: object = None
+
+    async def tell(store: Origin) -> None:
+        roll = Roll(await neighbours.read(store.bucket, catalog.cluster))
+        if store is core.origin:
+            await _tell_origin(core, roll)
+        if catalog.loaded and not catalog.recovering:
+            at_origin = sealers[core.origin].seal if core.origin in sealers else None
+            await sealers.setdefault(store, Sealer(core, store)).tend(roll, at_origin)
+
+    async def call() -> None:
+        await note_attendance(core, await call_roll(core))
+
+    with closing(telling), closing(calling):
+        while True:
+            await asyncio.sleep(TICK_S)
+            if not catalog.loaded or core.recovery.is_drill or core.names.is_guest:
+                continue
+            crowd = max(1.0, len(catalog.state.sites) / FEW_CLUSTERS) ** 2
+            if (turn := core.monotonic() // (LOOK_EVERY_S * crowd)) != called:
+                called = turn
+                await calling.run({core.origin: call}, 0)
+            occasion = catalog.generation, catalog.recovering, core.origin, core.monotonic() // LOOK_EVERY_S
+            if core.leader() != core.config.name:
+                sealers.clear()
+            elif occasion != looked:
+                looked = occasion
+                # A mirror is given the serial that the origin has.
+                await telling.run({core.origin: partial(tell, core.origin)}, ANSWER_S)
+                await telling.run({e: partial(tell, e) for e in core.stores.mirrors if not e.is_away}, 0)
 
 
-async def _tell(core: Basics, told: set[str]) -> None:
-    catalog, cluster, bucket = core.catalog, core.catalog.cluster, core.origin.bucket
-    facts = await neighbours.read(bucket, cluster)
+async def _tell_origin(core: Basics, roll: Roll) -> None:
+    catalog, cluster, bucket, facts = core.catalog, core.catalog.cluster, core.origin.bucket, roll.facts
     heirs = facts[TAKEN_OVER].get(cluster, set()) - facts[OUTLIVED].get(cluster, set())
     for heir in sorted(heirs):
         await bucket.put(key_of(cluster, OUTLIVED, heir), b"")
     if core.recovery.epoch not in facts[LISTED].get(cluster, ()):
         await core.recovery.vouch_for_list()
-    if takeovers := {key_of(lost, TAKEN_OVER, cluster) for lost in catalog.predecessors if lost} - told:
-        told |= {
-            key_of(lost, TAKEN_OVER, cluster) for lost in await neighbours.inherited_by(bucket, [cluster])
-        }
-        takeovers -= told
+    takeovers = [
+        key_of(lost, TAKEN_OVER, cluster)
+        for lost in sorted(filter(None, catalog.predecessors))
+        if cluster not in (await neighbours.read(bucket, lost))[TAKEN_OVER].get(lost, ())
+    ]
     if (takeovers or not core.recovery.facts.has_noted_all) and not catalog.recovering:
         unnoted = [
             each.name
@@ -54,7 +79,6 @@ async def _tell(core: Basics, told: set[str]) -> None:
         if takeovers:
             # From these marks on, a restore has only this cluster's own notes and lists to go by.
             await core.recovery.secure()
-        for key in sorted(takeovers):
+        for key in takeovers:
             await bucket.put(key, b"")
-        told |= takeovers
         core.recovery.remember(Lasting(cluster, has_noted_all=True))

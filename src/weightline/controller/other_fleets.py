@@ -13,7 +13,6 @@ from weightline.origin.bucket import Bucket
 from weightline.origin.register import Shelf, shelf_of
 from weightline.policy.sites.membership import news_in, own_site
 from weightline.records.sites import Site
-from weightline.records.versions import Version
 
 
 class OtherFleet:
@@ -40,15 +39,13 @@ class OtherFleet:
         self._was_last = site is me
         self._shelves = cache(partial(Shelf, bucket, site.fleet))
 
-    async def has(self, version: Version) -> bool:
-        rulings = filter(None, (each.rulings.get(version.name) for each in self.lists.values()))
-        if any(ruling.purged for ruling in rulings) or all(
-            version.name in e.purged for e in self.lists.values()
-        ):
+    async def has(self, name: str, is_a_sites: bool) -> bool:
+        rulings = filter(None, (each.rulings.get(name) for each in self.lists.values()))
+        if any(ruling.purged for ruling in rulings) or all(name in e.purged for e in self.lists.values()):
             return False
-        if self._was_last and version.claimant.site:
+        if self._was_last and is_a_sites:
             return True
-        contents = await self._shelves(shelf_of(version.name)).contents_of(version.name)
+        contents = await self._shelves(shelf_of(name)).contents_of(name)
         return self.is_former if contents is None else bool(contents)
 
 

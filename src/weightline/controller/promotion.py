@@ -41,6 +41,7 @@ from weightline.sites.peers import ask_each, listed, nearest_trusted, shares_nam
 HEAR = Call("hear_mirror", Mirror, bool)
 POLL_S, RETRY_S = 0.5, 2.0
 ANSWER_S = 3.0
+MARK_EVERY_S = 30.0
 RECORDS_AT_ONCE = 500
 _BEGUN_AT = ContextVar[str | None]("origin", default=None)
 
@@ -184,7 +185,7 @@ class Promotion:
 
     async def run(self) -> None:
         """Does this site's part of a promotion, and notes that in the mirror's record."""
-        core = self._core
+        core, marked_at = self._core, self._core.monotonic()
         while True:
             await asyncio.sleep(RETRY_S if self._problem else POLL_S)
             promoted, seat = self._stores.promoted, own_seat(self._sites)
@@ -198,6 +199,13 @@ class Promotion:
                 except Exception as error:  # Nothing that a store answers may stop the controller.
                     self._problem = str(error) or repr(error)
                     log.warning("cannot complete the records of the promoted mirror yet: %s", self._problem)
+            elif promoted and is_able and core.monotonic() > marked_at + MARK_EVERY_S:
+                marked_at = core.monotonic()
+                try:
+                    with self._tied_to_origin():
+                        await self._leave_mark(promoted)  # The store may have been set back since.
+                except Exception as error:
+                    log.debug("cannot look for the promotion's mark: %r", error)
 
     async def _complete(self, mirror: Mirror) -> None:
         core, state = self._core, self._catalog.state

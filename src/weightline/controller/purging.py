@@ -2,11 +2,9 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext
-from functools import partial
-from itertools import compress
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -14,25 +12,22 @@ from weightline.catalog.archive import with_files
 from weightline.controller.basics import Basics
 from weightline.controller.leader.upkeep import Upkeep
 from weightline.controller.mirrors import Mirrors
-from weightline.controller.other_fleets import other_fleets
+from weightline.controller.other_users import Consenting, Users, other_users, outsiders_versions
 from weightline.controller.promotion import Promotion
 from weightline.controller.proposals import MOST_AT_ONCE, Proposals
-from weightline.controller.recovery import savers_of
+from weightline.controller.roll_call import call_roll
 from weightline.controller.sessions.shared_files import SharedFiles
-from weightline.etcd.lasting import Lasting
-from weightline.origin import neighbours
+from weightline.origin.roll import Roll
 from weightline.origin.tasks import in_parallel
 from weightline.policy.needs import refuse_new_purge
 from weightline.policy.scheduler.versions import require_retired
 from weightline.policy.sites.consents import awaited, member_of
-from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.places import unknown_version
 from weightline.records.commands import LetStand, NoteCleared, Propose, PurgeVersion, RetireVersion
 from weightline.records.deltas import all_stored
 from weightline.records.levels import CONSENTS_LEVEL, require_format
 from weightline.records.manifests import Manifest
 from weightline.records.reasons import OUTCOME_UNKNOWN, Code, WeightlineError
-from weightline.records.sites import Site
 from weightline.records.versions import Version
 from weightline.records.views import Purged
 from weightline.sites.peers import listed
@@ -48,13 +43,17 @@ Final = Callable[[], AbstractAsyncContextManager[None]]
 log = logging.getLogger(__name__)
 
 
-class Consenting(NamedTuple):
-    """The sites whose notes at the origin no longer keep a version's files."""
+class UnheardError(WeightlineError):
+    """The files of these versions stay for now. Those of any others have gone."""
 
-    clusters: frozenset[str] = frozenset()
-    """The ids of those that have just heard of the purge."""
-    absent: frozenset[str] = frozenset()
-    """The names and tenures of the rest."""
+    def __init__(self, users: Mapping[str, Users]) -> None:
+        self.versions, clusters = users.keys(), sorted({each for u in users.values() for each in u.unheard})
+        message = (
+            f"{min(users)} is purged, but its files stay, since the origin was replaced or has lost records, "
+            f"and lacks those of cluster {', '.join(clusters)}; purge again once that has written them, "
+            "which release 0.9.0 does only after its upgrade, or add --force if it is gone for good"
+        )
+        super().__init__(Code.ORIGIN_UNAVAILABLE, message, "cluster_unheard")
 
 
 class Purger(Basics, Protocol):
@@ -201,11 +200,19 @@ async def clear(core: Purger, names: Sequence[str], force: bool = False) -> Purg
             frozenset(member_of(site) for name, site in members.items() if name in told.unheard),
         )
         unheard = told.unheard | told.unbound
-    purged = await _clear(core, [_saved(core, name) for name in names], force, consenting)
-    uncleared = [name for name in names if state.versions[name].uncleared]
+    try:
+        purged = await _clear(core, [_saved(core, name) for name in names], force, consenting)
+    except UnheardError as error:
+        await _note_cleared(core, [name for name in names if name not in error.versions])
+        raise
+    await _note_cleared(core, names)
+    return replace(purged, unheard=tuple(sorted(unheard)))
+
+
+async def _note_cleared(core: Purger, names: Sequence[str]) -> None:
+    uncleared = [name for name in names if _saved(core, name).uncleared]
     for first in range(0, len(uncleared), MOST_AT_ONCE):
         await core.submit(NoteCleared(tuple(uncleared[first : first + MOST_AT_ONCE])))
-    return replace(purged, unheard=tuple(sorted(unheard)))
 
 
 async def _clear(core: Purger, purged: Sequence[Version], force: bool, consenting: Consenting) -> Purged:
@@ -225,7 +232,7 @@ async def _clear(core: Purger, purged: Sequence[Version], force: bool, consentin
     await core.stores.find_promotion(core.mirrors.in_use)
     with core.promotion.one_origin(deleting=True):
         deleted = await delete_files(core, first, others, force, consenting, *more)
-    uncleared = await core.upkeep.after_purge([each.name for each in purged])
+    uncleared = await core.upkeep.after_purge([each.name for each in purged], force)
     return deleted if deleted.spared_for else replace(deleted, uncleared=uncleared)
 
 
@@ -248,82 +255,22 @@ async def delete_files(
     Each side writes before it looks. So of two clusters that purge at once, one sees that the other has. And
     a cluster that saves the version meanwhile is seen by the second look, or is refused.
     """
-    manifests = {each.version: each for each in (manifest, *more)}
+    manifests, origin = {each.version: each for each in (manifest, *more)}, core.origin
+
+    async def look(names: Iterable[str]) -> tuple[dict[str, Users], Roll]:
+        called, claimants = await call_roll(core), {name: _saved(core, name).claimant for name in names}
+        return await other_users(core, origin, called, claimants, force, consenting), called.roll
+
     await core.recovery.secure()
-    users = await _other_users(core, list(manifests), force, consenting)
-    await in_parallel(core.origin.announce_purge, free := [name for name in users if not users[name]])
-    users |= await _other_users(core, free, force, consenting)
-    freed = 0
-    if doomed := [manifests[name] for name in users if not users[name]]:
-        spared = [*others, *(manifests[name] for name in users if users[name])]
-        freed = await core.origin.purge(doomed[0], spared, *doomed[1:])
-    return Purged(manifest.version, freed, users[manifest.version])
-
-
-async def _other_users(
-    core: Purger, versions: list[str], force: bool, consenting: Consenting
-) -> dict[str, tuple[str, ...]]:
-    """Force overrules all but a fleet from which this site was removed."""
-    if ((me := core.sites.me) is None and force) or not versions:
-        return dict.fromkeys(versions, ())
-    told = await neighbours.read(core.origin.bucket)
-    revived, facts = told[neighbours.OUTLIVED], core.recovery.facts
-    own = _unrevived(core.recovery.saver_ids() | consenting.clusters, revived)
-    taken_over = facts.predecessors.union(told[neighbours.TAKEN_OVER]) - {facts.cluster}
-    savers = dict(zip(versions, await in_parallel(core.origin.savers_of, versions), strict=True))
-    lists = await core.recovery.lists_at_origin(but=own - taken_over)
-    absent = (each for each in lists.values() if me and _member_by(each, me) in consenting.absent)
-    own = _unrevived(own.union(*map(savers_of, absent)), revived)
-    # Before 0.8.0, which brought `has_noted_all` too, a cluster that came back to work did not say so.
-    mute = {name for name in lists.keys() & (taken_over | _lost(lists, {})) if not lists[name].has_noted_all}
-    own, revived = own - mute, {name: set[str]() for name in mute} | revived
-    lists = {name: each for name, each in lists.items() if name not in own}
-    if unnoted := {name for name, each in lists.items() if not each.has_noted_all} - _lost(lists, revived):
-        doubts = await in_parallel(partial(neighbours.may_lack_notes, core.origin), versions)
-        savers |= {version: savers[version] | unnoted for version in compress(versions, doubts)}
-    living = {name: lists[name] for name in lists.keys() - _lost(lists, revived)}
-    fleets = other_fleets(me, living, core.origin.bucket, told[neighbours.REMOVED])
-
-    async def users_beside(version: str) -> tuple[str, ...]:
-        noted, users = users_of(version, savers[version], lists, own, revived), set[str]()
-        for fleet in (each for each in fleets if each.is_former or not force):
-            has_it = await fleet.has(core.catalog.state.versions[version])
-            users.update(cluster for cluster in fleet.lists if has_it or cluster in noted)
-        return tuple(sorted(users.union(() if force else noted)))
-
-    return dict(zip(versions, await in_parallel(users_beside, versions), strict=True))
-
-
-def _unrevived(clusters: set[str], revived: Mapping[str, set[str]]) -> set[str]:
-    return clusters - {cluster for cluster, heirs in revived.items() if heirs & clusters}
-
-
-def _member_by(facts: Lasting, me: Site) -> str:
-    """Empty unless that cluster takes itself and this one for members of one fleet, as when it consented."""
-    site, ours = own_site(facts.sites), facts.sites.get(me.name)
-    if (
-        not (site and ours)
-        or site.removed
-        or ours.removed
-        or (site.fleet, ours.tenure) != (me.fleet, me.tenure)
-    ):
-        return ""
-    return member_of(site)
-
-
-def users_of(
-    version: str,
-    savers: set[str],
-    lists: Mapping[str, Lasting],
-    own: set[str],
-    revived: Mapping[str, set[str]] = {},
-) -> tuple[str, ...]:
-    """The other clusters that have saved or inherited it, have not purged it, and are not lost."""
-    heirs = {name for name, each in lists.items() if savers & {"", *each.predecessors}}
-    done = {name for name, each in lists.items() if version in each.purged}
-    return tuple(sorted((savers | heirs) - done - _lost(lists, revived) - own))
-
-
-def _lost(lists: Mapping[str, Lasting], revived: Mapping[str, set[str]]) -> set[str]:
-    """Those that were taken over, and have not been at work since."""
-    return {name for each in lists.values() for name in each.predecessors} - revived.keys()
+    users, freed = (await look(manifests))[0], 0
+    if free := [name for name in users if not users[name].keep_it]:
+        await in_parallel(origin.announce_purge, free)
+        latest, roll = await look(free)
+        users |= latest
+        if doomed := [manifests[name] for name in free if not users[name].keep_it]:
+            spared = [*others, *(manifests[name] for name in users if users[name].keep_it)]
+            beside = await outsiders_versions(core, origin, roll)
+            freed = await origin.purge(doomed[0], spared, *doomed[1:], beside=beside)
+    if waiting := {name: each for name, each in users.items() if each.unheard and not each.known}:
+        raise UnheardError(waiting)
+    return Purged(manifest.version, freed, users[manifest.version].known)

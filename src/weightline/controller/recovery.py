@@ -137,9 +137,9 @@ class Recovery:
         )
 
     async def lists_at_origin(
-        self, clusters: Collection[str] | None = None, but: Collection[str] = ()
+        self, clusters: Collection[str] | None = None, but: Collection[str] = (), origin: Origin | None = None
     ) -> dict[str, Lasting]:
-        return await self._lists.at(self._stores.origin.bucket).read(clusters, but)
+        return await self._lists.at((origin or self._stores.origin).bucket).read(clusters, but)
 
     async def lists_in(
         self, stores: Sequence[Origin], clusters: Collection[str] | None = None, optional: bool = False

@@ -85,6 +85,8 @@ class Retainer:
         self._state = core.catalog.state
         self._turn = asyncio.Lock()
         self._rechecked: object = None
+        self._waiting: purging.UnheardError | None = None
+        self._retry_at = 0.0
         self._claimed_at: dict[str, float] = {}
         self._heard: dict[str, _Heard] = {}
         core.sites.serve(TAGS, lambda _, names: self._own_tags(names))
@@ -124,9 +126,15 @@ class Retainer:
                     problem
                     or (view.problem if due or not gone else None)
                     or _waiting_for(self._awaited(rule))
+                    or self._wait_for_files(rule)
                 )
                 views.append(replace(view, purged=(*gone,), due=due, problem=problem))
             return views
+
+    def _wait_for_files(self, rule: Retention) -> str | None:
+        tags = self._state.tags.get(rule.name, ())
+        names = (name for name in self._waiting.versions if name in tags) if self._waiting else ()
+        return str(self._waiting) if any(self._state.versions[name].uncleared for name in names) else None
 
     async def look(self, rules: Sequence[Retention], as_new: bool = False) -> list[RetentionView]:
         """`as_new` says what they would do if they were set now."""
@@ -210,8 +218,14 @@ class Retainer:
             names = [each.name for each in state.proposals.values() if each.rule and each.is_carried]
         else:
             names = [name for name, _ in uncleared]
-        if names:
-            await purging.clear(core, names)
+        waiting = self._waiting.versions if self._waiting and core.monotonic() < self._retry_at else ()
+        if names := [name for name in names if name not in waiting]:
+            try:
+                await purging.clear(core, names)
+            except purging.UnheardError as error:
+                log.warning("%s", error)
+                self._waiting, self._retry_at = error, core.monotonic() + purging.RETRY_S
+                return
             log.info("purged by rules of `retain`", extra={"versions": names})
 
     async def _forget(self, name: str) -> None:

@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
+import math
 from contextlib import closing
 from functools import partial
 
 from weightline.controller.purging import Purger
+from weightline.controller.roll_call import CLOCKS_APART_S, call_roll
 from weightline.origin import layout
 from weightline.origin.errors import Gone
 from weightline.origin.every_store import StoreTasks, ask_each, name_of
@@ -97,7 +99,9 @@ async def sweep(core: Purger) -> None:
     versions = [each for each in core.catalog.state.versions.values() if not each.purged]
     saved = (all_stored(each.manifest, each.delta) for each in versions)
     with core.promotion.one_origin(deleting=True):
-        freed = await core.origin.sweep(saved, core.now(), needed_among)
+        called = await call_roll(core)
+        since = max(called.unheard.values(), default=-math.inf) + CLOCKS_APART_S
+        freed = await called.origin.sweep(saved, core.now(), needed_among, since)
     log.info("swept the origin", extra={"freed_bytes": freed})
     await abort_old_uploads(core.origin.bucket.access, core.now())
     _, failures = await ask_each(core.stores.mirrors, Origin.complete_index)

@@ -125,7 +125,7 @@ def release_digest(deployment: Deployment | None) -> str:
     return blake3(json.encode((release, deployment.canary), order="sorted")).hexdigest(16)
 
 
-_Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting, Detached, Cordon, float)
+_Dated = TypeVar("_Dated", Kept, Serial, Finding, Setting, Detached, Cordon, float, int)
 _Item = TypeVar("_Item")
 _Merging = TypeVar("_Merging", Consent, Ruling, Retention, Team, NamedToken, Mirror)
 
@@ -172,6 +172,10 @@ class Lasting(Data):
     """The last round of usage markers under release 0.9.0."""
     consents: dict[str, Consent] = {}
     """The standing ones, until their versions have binding rulings."""
+    neighbours: dict[str, int] = {}
+    """The clusters that the stores have named, each with a serial that it has reached: see origin/roll.py."""
+    neighbours_facts: frozenset[tuple[str, str, str]] = frozenset()
+    """Those of origin/neighbours.py whose loss would make a cluster that is at work seem to be gone."""
     lapsed: frozenset[str] = frozenset()
     """Revoked credentials whose certificates have expired. Only an older backup still has a record of one."""
 
@@ -243,6 +247,8 @@ class Lasting(Data):
             has_noted_all=self.has_noted_all or newer.has_noted_all,
             import_round=max(self.import_round, newer.import_round),
             claimants=self.claimants | newer.claimants,
+            neighbours=_latest(self.neighbours, newer.neighbours),
+            neighbours_facts=self.neighbours_facts | newer.neighbours_facts,
             seals=self.seals | newer.seals,
             sites=membership.merged(self.sites, newer.sites) if newer.sites else self.sites,
             rulings=rulings,

@@ -1,6 +1,7 @@
 """What separate clusters on one origin tell each other, so that none purges what another needs.
 
-Each fact is an empty object in the folder of the cluster that it is about, and is never taken back.
+Each fact is an empty object in the folder of the cluster that it is about. None is taken back, except
+those of origin/roll.py.
 """
 
 from collections import defaultdict

@@ -16,6 +16,7 @@ from weightline.origin.copies import Copies
 from weightline.origin.layout import ABANDONED_S, Kind, StoredCopy
 from weightline.origin.listing import whole_pages, whole_sizes
 from weightline.origin.tasks import in_parallel
+from weightline.origin.uses import Beside
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.reasons import WeightlineError
 
@@ -32,12 +33,14 @@ class Purge:
     Its listings can be strict, since the witness or a purged version's keys sort after them.
     """
 
-    def __init__(self, bucket: Bucket, copies: Copies, now: float, holds: "dict[str, array[int]]") -> None:
+    def __init__(
+        self, bucket: Bucket, copies: Copies, now: float, holds: "dict[str, array[int]]", beside: Beside = ()
+    ) -> None:
         """`holds` remembers those that earlier purges have read. In a fleet there may be very many."""
-        self._holds = holds
+        self._holds, self._beside = holds, beside
         self._bucket = bucket
         self._copies = copies
-        self._abandoned_before = now - ABANDONED_S
+        self._swept_since, self._abandoned_before = 0.0, now - ABANDONED_S
 
     async def run(self, purged: Collection[str], free: Collection[str], saved: Collection[str]) -> int:
         """Deletes those `free` files that nothing holds. The holds of the `saved` versions need no look."""
@@ -50,9 +53,11 @@ class Purge:
         await self._give_up(purged.version)
         own = {file.sha256 for file in purged.files}
         await self._delete_unheld(await self._copies_of(own.difference(needed)), set())
+        await self._bucket.delete(layout.purging_key(purged.version))
 
-    async def sweep(self, others: Iterable[Manifest], needed_among: NeededAmong) -> int:
-        """Deletes what publishes have left that never finished. It lists every object."""
+    async def sweep(self, others: Iterable[Manifest], needed_among: NeededAmong, since: float) -> int:
+        """Deletes what publishes have left that began after `since`, and never finished. It lists all."""
+        self._swept_since = since
         used, known = dict[str, int](), set[str]()
         for count, other in enumerate(others, 1):
             used.update((file.sha256, file.bytes) for file in other.files)
@@ -88,7 +93,8 @@ class Purge:
 
     async def holds_on(self, hashes: Collection[str], known: Collection[str] = ()) -> dict[str, set[int]]:
         """Each hold on some of these files, with the `hash` of those. It skips the `known` folders."""
-        holds = await holds_of(self._bucket, await uses.users_of(self._bucket, hashes) if hashes else ())
+        users = await uses.users_of(self._bucket, hashes, self._beside) if hashes else ()
+        holds = await holds_of(self._bucket, users)
         unknown, wanted = (
             [key for key in holds if key.rpartition("/")[0] not in known],
             set(map(hash, hashes)),
@@ -168,7 +174,7 @@ class Purge:
         return [copy for copy in copies if self._is_old(copy.id)], unlisted
 
     def _is_old(self, made_id: str) -> bool:
-        return layout.made_at(made_id) < self._abandoned_before
+        return self._swept_since <= layout.made_at(made_id) < self._abandoned_before
 
     async def _held_by(self, hold: str, size: int) -> Sequence[int]:
         """Eight bytes for each file, since a collision only spares one. No hold is ever written again."""

@@ -491,13 +491,15 @@ class Origin:
             return Claim.read(key, await self.bucket.get(layout.spare_key(key)))
         return None
 
-    async def purge(self, manifest: Manifest, others: Iterable[Manifest], *more: Manifest) -> int:
+    async def purge(
+        self, manifest: Manifest, others: Iterable[Manifest], *more: Manifest, beside: uses.Beside = ()
+    ) -> int:
         """Deletes the files of a purged version that nothing else needs, and returns the bytes freed.
 
         `others` are the versions that the catalog has and has not purged. It is safe to repeat.
         `more` versions share its listings.
         """
-        purged, purge = [manifest, *more], Purge(self.bucket, self.copies, time.time(), self._holds)
+        purged, purge = [manifest, *more], Purge(self.bucket, self.copies, time.time(), self._holds, beside)
         free = {file.sha256 for each in purged for file in each.files}
         names, known = [each.version for each in purged], set[str]()
         for count, other in enumerate(others, 1):
@@ -505,18 +507,20 @@ class Origin:
             known.add(other.version)
             if count % VERSIONS_AT_A_TIME == 0:
                 await asyncio.sleep(0)
-        users = await uses.users_of(self.bucket, free) if free else set()
+        users = await uses.users_of(self.bucket, free, beside) if free else set()
         for each in await self.saved_beyond(known.union(names), False, only_unheld=True, among=users):
             if not each.purged:
                 free -= {file.sha256 for file in all_stored(each.claim.manifest, each.claim.delta).files}
         with self._writing():
             return await purge.run(names, free, known)
 
-    async def sweep(self, others: Iterable[Manifest], now: float, needed_among: NeededAmong) -> int:
+    async def sweep(
+        self, others: Iterable[Manifest], now: float, needed_among: NeededAmong, since: float = 0.0
+    ) -> int:
         """Deletes the week-old files that nothing holds or needs, and returns the bytes freed."""
         await self.complete_index()
         with self._writing():
-            return await Purge(self.bucket, self.copies, now, self._holds).sweep(others, needed_among)
+            return await Purge(self.bucket, self.copies, now, self._holds).sweep(others, needed_among, since)
 
     async def complete_index(self) -> None:
         """Gives every version that is not purged a hold, and every hold its entries under uses/."""
@@ -533,10 +537,10 @@ class Origin:
         manifests = (all_stored(each.claim.manifest, each.claim.delta) for each in saved if not each.purged)
         return {file.sha256 for each in manifests for file in each.files}.intersection(hashes)
 
-    async def clear(self, manifest: Manifest, needed: Collection[str]) -> None:
+    async def clear(self, manifest: Manifest, needed: Collection[str], beside: uses.Beside = ()) -> None:
         """A purge that deletes only the version's own files, and of those none that is held or `needed`."""
         await leave_witness(self.bucket)
-        await Purge(self.bucket, self.copies, 0.0, self._holds).only_own(manifest, needed)
+        await Purge(self.bucket, self.copies, 0.0, self._holds, beside).only_own(manifest, needed)
 
 
 def name_taken(version: str, path: str | None = None) -> WeightlineError:

@@ -1,6 +1,6 @@
 """An index of the holds by file, so that a purge reads only the holds that concern it.
 
-Each entry is an empty object, and is in place before the hold's writer looks for copies. Release 0.8.0 writes
+Each entry is an empty object, and is there for as long as its hold is. Release 0.8.0 writes
 none, so the index counts only once every cluster on the origin has said that its holds are in it. A restore
 can take a cluster back to 0.8.0, so it must say that again for each beacon that such a release may have left.
 """
@@ -15,7 +15,7 @@ from msgspec import DecodeError, json
 from weightline.origin import layout
 from weightline.origin.bucket import Bucket
 from weightline.origin.listing import read_listed, whole_pages, whole_sizes
-from weightline.origin.tasks import in_parallel, together
+from weightline.origin.tasks import in_parallel
 from weightline.records.reasons import Code, WeightlineError
 
 COMPLETE = f"{layout.USES}/complete"
@@ -28,15 +28,21 @@ MOST_LOOKS = 4_000
 _ANY_FILE = "any"
 _BYTES_A_HASH = len(json.encode("0" * 64)) + 1
 
+Beside = Collection[str] | None
+"""The hashed names of the versions that only a store knows of, or None if any may be such.
+
+Their holds are read even if the index lacks them, since one lost entry would otherwise free their files.
+"""
+
 
 async def put_hold(bucket: Bucket, hold: str, hashes: Collection[str]) -> None:
-    entering = in_parallel(lambda key: bucket.put(key, b""), entries(hold, hashes))
-    await together(bucket.put(hold, json.encode(sorted(hashes))), entering)
+    await in_parallel(lambda key: bucket.put(key, b""), entries(hold, hashes))
+    await bucket.put(hold, json.encode(sorted(hashes)))
 
 
 async def drop_hold(bucket: Bucket, hold: str, hashes: Collection[str]) -> None:
-    await in_parallel(bucket.delete, entries(hold, hashes))
     await bucket.delete(hold)
+    await in_parallel(bucket.delete, entries(hold, hashes))
 
 
 async def read_hold(bucket: Bucket, hold: str, size: int) -> list[str] | None:
@@ -56,15 +62,17 @@ def vouchers(clusters: Collection[str], beacons: Collection[str]) -> set[str]:
     return {f"{COMPLETE}/{name}" for name in names}
 
 
-async def users_of(bucket: Bucket, hashes: Collection[str]) -> set[str] | None:
+async def users_of(bucket: Bucket, hashes: Collection[str], beside: Beside = ()) -> set[str] | None:
     """The hashed names of all versions that may hold one of these files. None if any may."""
+    if beside is None:
+        return None
     folders = layout.CATALOGS, layout.CONTROLLERS, COMPLETE
     lists, beacons, complete = await in_parallel(partial(whole_sizes, bucket), folders)
     is_whole = complete and vouchers({key.split("/")[2] for key in lists}, beacons) <= complete.keys()
     if not is_whole or len(hashes) > MOST_LOOKS:
         return None
     found = await in_parallel(lambda file: whole_sizes(bucket, f"{layout.USES}/{file}"), (_ANY_FILE, *hashes))
-    return {key.split("/")[3].partition(".")[0] for listed in found for key in listed}
+    return {key.split("/")[3].partition(".")[0] for listed in found for key in listed}.union(beside)
 
 
 async def enter_all(bucket: Bucket) -> None:

@@ -1,6 +1,7 @@
 """A purge that goes by the index spares all that a listing of every hold and claim would."""
 
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -30,6 +31,27 @@ async def test_a_cluster_that_writes_no_entries_keeps_its_files(origin, twins):
     await writer.bucket.put(f"{layout.CATALOGS}/older/c0/1.json", b"{}")
     await lose(writer, layout.USES)
     assert await writer.purge(twins[0], []) == 0
+
+
+@pytest.mark.parametrize("beside", [None, [layout.hashed("theirs:1")]], ids=["any", "a site's"])
+async def test_a_lost_entry_frees_no_file_of_a_version_that_is_read_anyway(origin, twins, beside):
+    await vouch_for_index(writer := origin.writer())
+    await lose(writer, layout.USES)
+    assert await writer.purge(twins[0], [], beside=beside) == 0
+
+
+@pytest.mark.parametrize("change", [uses.put_hold, uses.drop_hold])
+async def test_a_hold_is_never_without_its_entries(change):
+    hold, hashes = f"{layout.holds_folder('m:1')}/1", ["a" * 64, "b" * 64]
+    every = {hold, *uses.entries(hold, hashes)}
+    there = set() if change is uses.put_hold else set(every)
+
+    async def toggle(key: str, *_: bytes) -> None:
+        there.symmetric_difference_update({key})
+        assert hold not in there or there == every
+
+    await change(SimpleNamespace(put=toggle, delete=toggle), hold, hashes)
+    assert there == (every if change is uses.put_hold else set())
 
 
 async def test_a_claim_whose_hold_is_lost_keeps_its_files(origin, twins):

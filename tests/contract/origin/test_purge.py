@@ -16,8 +16,10 @@ from tests.support.origin.stand_in import listing, noise, read_all, save, write_
 from weightline.controller.purging import delete_files
 from weightline.etcd.lasting import Lasting
 from weightline.origin.layout import Claim, holds_folder, version_key
+from weightline.origin.stores import Stores
 from weightline.publish.upload import upload
 from weightline.records.reasons import Code, WeightlineError
+from weightline.records.versions import Claimant
 
 SHARED = {"large": noise(1_100_000), "tiny": b"tiny"}
 
@@ -93,12 +95,16 @@ async def test_another_clusters_files_are_not_even_marked(origin, tmp_path):
 
 
 def purge_in_cluster(name: str, writer, manifest, heir_of=(), force=False, **lists: Lasting):
-    async def lists_at_origin(but):
+    async def lists_at_origin(but, origin):
         return {cluster: each for cluster, each in lists.items() if cluster not in but}
 
     facts = Lasting(name, predecessors=frozenset(heir_of))
     recovery = AsyncMock(saver_ids=lambda: {"", name, *heir_of}, lists_at_origin=lists_at_origin, facts=facts)
-    core = SimpleNamespace(origin=writer, recovery=recovery, now=time.time, sites=SimpleNamespace(me=None))
+    core = SimpleNamespace(
+        origin=writer, stores=Stores(writer), recovery=recovery, sites=SimpleNamespace(me=None)
+    )
+    version = SimpleNamespace(claimant=Claimant())
+    core.catalog = SimpleNamespace(cluster=name, state=SimpleNamespace(versions={manifest.version: version}))
     return delete_files(core, manifest, [], force)
 
 

@@ -9,6 +9,7 @@ from pathlib import Path
 from tests.support.simulation.clusters import simulate_surroundings
 from tests.support.simulation.names import REGIONS, SharedNames
 from tests.support.simulation.world import play
+from weightline.controller.sealing import Sealer
 from weightline.origin import layout
 
 ROUNDS = 7
@@ -20,6 +21,8 @@ class SetBack(SharedNames):
 
     async def run(self) -> None:
         simulate_surroundings(self.rng)
+        # The saver would write its claim again within seconds, and the votes would never be put to the test.
+        Sealer.tend = lambda *_: asyncio.sleep(0)
         self.now, fleet = asyncio.get_running_loop().time, self.fleet
         for name in "abc":
             await fleet.add(name, REGIONS[name], machines=0)

@@ -57,6 +57,21 @@ def lists_that_name_the_mirror(real: RealCluster) -> list[bool]:
     return []
 
 
+def know_each_others_seals(real: RealCluster) -> bool:
+    """Both clusters have sealed all of their versions, and each has noted the other's seal in its lists."""
+    origin = real.root / "origin/data"
+    seals = [(path.name.split(",")[2], int(path.name.split(".")[1])) for path in origin.rglob("*,sealed.*")]
+    with suppress(FileNotFoundError):
+        lists = [json.loads(path.read_bytes()) for path in origin.rglob("*catalogs*")]
+        counts = sorted(serial % 1000 for _, serial in seals)
+        return (counts, len(lists)) == ([0, len(UNTOUCHED[1])], 4) and all(
+            cluster == each["cluster"] or each.get("neighbours", {}).get(cluster) == serial
+            for each in lists
+            for cluster, serial in seals
+        )
+    return False
+
+
 def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let_it(
     production: RealCluster,
 ) -> None:
@@ -64,6 +79,7 @@ def test_a_drill_writes_nothing_to_the_origin_although_its_credentials_would_let
         eventually(lambda: lists_that_name_the_mirror(production) == [True] * 4)
         # Each new cluster also vouches for the index, which the spare does before it is a drill.
         eventually(lambda: len([*(production.root / "origin/data").rglob("*uses,complete,*")]) == 2)
+        eventually(lambda: know_each_others_seals(production))
         before = objects_at_origin(production)
         rehearse(spare, production.root / "first")
         with spare.client() as client:

@@ -63,6 +63,38 @@ def test_a_controller_does_not_open_alone_on_a_folder_from_before_the_cluster_gr
             assert not c0.catalog().open
 
 
+def test_an_origin_that_loses_the_list_of_controllers_lets_no_old_folder_open() -> None:
+    with real_cluster(controllers=1) as cluster, client_of(cluster, "c0") as c0:
+        home, snapshot = cluster.root / "c0", cluster.root / "snapshot"
+
+        def lists(folder: str = "data") -> list[Path]:
+            return [*(cluster.root / "origin" / folder).rglob("*,controllers,*")]
+
+        def lose_lists() -> None:
+            cluster.stop("origin")
+            for each in lists():
+                each.unlink()
+            cluster.start("origin", "origin")
+
+        eventually(lambda: any('"mirror"' in each.read_text() for each in home.glob("*/lasting.json")))
+        cluster.stop("c0")
+        shutil.copytree(home, snapshot, symlinks=True)
+        cluster.start("controller", "c0")
+        cluster.await_voters()
+        cluster.run("catalog", "add", cluster.host("c1"), "--dir", cluster.setup)
+        eventually(lambda: len(lists("")) > len(lists()) > 0)
+        for _ in range(2):  # The first may precede the leader's own write.
+            lose_lists()
+            eventually(lists)
+        cluster.stop("c0")
+        lose_lists()
+        shutil.rmtree(home)
+        snapshot.rename(home)
+        cluster.start("controller", "c0")
+        eventually(lambda: "waiting for c1" in notices(c0) or is_open(c0))
+        assert not c0.catalog().open
+
+
 def test_a_sole_controller_opens_on_the_word_of_the_origin_or_an_operator() -> None:
     with real_cluster(controllers=1) as cluster, client_of(cluster, "c0") as c0:
         eventually(lambda: any(cluster.root.glob("c0/*/lasting.json")))

@@ -19,7 +19,7 @@ from tests.support.clusters.restoring import (
     shown,
     spare_cluster_of,
 )
-from weightline.controller.purging import users_of
+from weightline.controller.other_users import users_of
 from weightline.etcd.lasting import Lasting
 from weightline.origin.neighbours import OUTLIVED
 from weightline.records.reasons import WeightlineError

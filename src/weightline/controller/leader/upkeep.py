@@ -18,6 +18,7 @@ from weightline.common.chunks import Buffer
 from weightline.common.waiting import within
 from weightline.controller.basics import Basics
 from weightline.controller.mirrors import Mirrors
+from weightline.controller.other_users import prepare_clearing
 from weightline.controller.sessions.file_users import FileUsers
 from weightline.origin import mirroring
 from weightline.origin.bucket import Gone
@@ -116,14 +117,14 @@ class Upkeep:
             with suppress(WeightlineError, TimeoutError):
                 await within(self.look(name), CALLER_WAITS_S)
 
-    async def after_purge(self, names: Collection[str]) -> tuple[str, ...]:
+    async def after_purge(self, names: Collection[str], force: bool) -> tuple[str, ...]:
         """Clears the mirrors that answer, and names the others."""
         mirrors, give_up_at = self._mirrors.in_use, self._core.monotonic() + 6 * CALLER_WAITS_S
         left = set[str]()
         for name in names if mirrors else ():
             stored = Stored(name, is_purged=True)
             with suppress(WeightlineError, TimeoutError):
-                stored = await within(self.clear(name), give_up_at - self._core.monotonic())
+                stored = await within(self.clear(name, force=force), give_up_at - self._core.monotonic())
             left.update(stored.wanting(mirrors))
         return tuple(each.name for each in mirrors if each.id in left)
 
@@ -371,8 +372,8 @@ class Upkeep:
             able = (n for n in state.holders.get(copy, ()) if state.machines[n].spec.level >= MIRRORS_LEVEL)
             yield from (partial(read, machine, copy) for machine in islice(able, HOLDERS_ASKED))
 
-    async def clear(self, name: str, again: bool = False) -> Stored:
-        """The origin's mark shows that no other cluster needs the files. It alone would not be enough."""
+    async def clear(self, name: str, again: bool = False, force: bool = False) -> Stored:
+        """The origin's mark shows that none of its other clusters needs the files. A mirror may have more."""
         claim, known = await self.claim_of(name), self._catalog.state.stored.get(name)
         cleared, problem = set(known.cleared_in if known else ()), ""
         if is_decided := self.is_purged(name) and (cleared or await self._stores.origin.is_purged(name)):
@@ -382,7 +383,7 @@ class Upkeep:
         ):
             try:
                 self.require_present(mirror)
-                await self._clear_in(mirror, claim)
+                await self._clear_in(mirror, claim, force)
                 cleared.add(mirror.id)
             except (Gone, WeightlineError) as error:
                 problem = str(error)
@@ -439,7 +440,7 @@ class Upkeep:
             *(each for each in self._stores.mirrors if each.record.admits(claim.terms.only_in)),
         ]
 
-    async def _clear_in(self, store: Origin, claim: Claim) -> None:
+    async def _clear_in(self, store: Origin, claim: Claim, force: bool = False) -> None:
         """Other versions are spared even with no hold there, since their files may have rotted elsewhere."""
         manifest = all_stored(claim.manifest, claim.delta)
         uses = await self._file_users.of(hashes := {file.sha256 for file in manifest.files})
@@ -449,7 +450,7 @@ class Upkeep:
         if isinstance(store, MirrorStore):
             await self._stores.require_mere_mirror(store)
         with self._deleting():
-            await store.clear(manifest, needed)
+            await store.clear(manifest, needed, await prepare_clearing(self._core, store, claim, force))
 
     def is_away(self, store: Origin) -> bool:
         return store.is_away if isinstance(store, MirrorStore) else self._core.origin_probe.has_failed

@@ -11,6 +11,7 @@ from weightline.origin.stores import Stores
 from weightline.origin.tasks import SharedCalls, in_parallel
 from weightline.policy.sites.quorum import bench_of, is_majority, seat_of
 from weightline.records.catalog import STILL_RECOVERING
+from weightline.records.deltas import all_stored
 from weightline.records.manifests import FileEntry
 from weightline.records.reasons import WeightlineError
 from weightline.records.sites import Site
@@ -75,7 +76,7 @@ class SharedFiles:
         for each in await self._stores.origin.saved_beyond(
             settled | self._claimed.keys(), False, among=among
         ):
-            manifest = each.claim.manifest
+            manifest = all_stored(each.claim.manifest, each.claim.delta)
             # A version that has lost its hold and a file looks purged too.
             files = (
                 ()
