@@ -231,6 +231,8 @@ class Hearsay:
 
     async def _answer(self, sender: Site, theirs: Checksums) -> Missed:
         if sender.guest:
+            if theirs.claimants:  # A guest obeys even a quota that a follower has yet to replace.
+                await self._home.catalog.barrier(ANSWER_S)
             teams = filter(None, map(self._home.catalog.state.teams.get, sorted(theirs.claimants)))
             return Missed(
                 self._index.unlike(theirs.sums, sender.name), list(teams), self.guest_tokens.revoked_all
