@@ -39,7 +39,7 @@ async def call_roll(core: Basics) -> Attendance:
     mirrors, _ = await ask_each(present, lambda each: read_roll(each.bucket), ANSWER_S)
     roll, serials = await read_roll(origin.bucket), dict(facts.neighbours)
     for each in (*mirrors.values(), roll):
-        for cluster in each.named:
+        for cluster in sorted(each.named):
             # A cluster that has such a mirror as its origin goes on saving there, and not here.
             is_elsewhere = (
                 each is not roll and cluster in each.seals and each.seals[cluster].role == Role.ORIGIN
@@ -75,7 +75,7 @@ async def note_attendance(core: Basics, called: Attendance) -> None:
     if core.leader() == core.config.name:
         unmarked = (cluster for cluster, since in called.unheard.items() if since == math.inf)
         keys = [key_of(each, MISSED, f"{called.serials[each]}.{math.ceil(core.now())}") for each in unmarked]
-        await in_parallel(lambda key: called.origin.bucket.put(key, b""), keys)
+        await in_parallel(lambda key: called.origin.bucket.put(key, b""), sorted(keys))
 
 
 def outsiders(core: Basics, roll: Roll, clusters: Collection[str], own: Collection[str]) -> set[str]:

@@ -62,7 +62,9 @@ class Sealer:
         self.seal, self._rewritten = seal, set()
         self._sealed |= due
         old = ((fact, name) for fact in (SEALED, MISSED) for name in roll.facts[fact].get(cluster, ()))
-        await in_parallel(bucket.delete, [key_of(cluster, *each) for each in old if each[1] != seal.name])
+        await in_parallel(
+            bucket.delete, [key_of(cluster, *each) for each in sorted(old) if each[1] != seal.name]
+        )
 
     def _kept_here(self, names: Iterable[str]) -> list[Version]:
         store, versions = self._store, filter(None, map(self._catalog.state.versions.get, sorted(names)))

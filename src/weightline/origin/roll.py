@@ -105,7 +105,7 @@ async def versions_noted_by(bucket: Bucket, roll: Roll, clusters: Collection[str
     """The hashed names of these clusters' versions. None if one keeps no such list, as only sites do."""
     if not all(each in roll.seals and roll.seals[each].seat for each in clusters):
         return None
-    listings = await in_parallel(lambda each: whole_sizes(bucket, f"{layout.SAVED}/{each}"), clusters)
+    listings = await in_parallel(lambda each: whole_sizes(bucket, f"{layout.SAVED}/{each}"), sorted(clusters))
     return {key.rpartition("/")[2] for keys in listings for key in keys}
 
 
