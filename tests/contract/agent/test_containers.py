@@ -7,9 +7,10 @@ from pathlib import Path
 import pytest
 import tomli_w
 
-from tests.support.agent.confined import home, shell, write
+from tests.support.agent.confined import confined, home, needs_root, shell, write
 from tests.support.agent.driver import driver
-from tests.support.agent.launcher import launcher, until
+from tests.support.agent.launcher import is_gone, launcher, until
+from weightline.agent.launcher import servers
 from weightline.policy.agent import layout
 from weightline.policy.agent.events import ServerExited, ServerReady
 
@@ -78,7 +79,9 @@ async def test_nor_can_a_wrappers(home, word, value):
     [
         ("--privileged", "--privileged would let"),
         ("--pid host", "--pid host would let"),
+        ("--pid container:other", "would let"),
         ("--device /dev/nvidia3", "would let"),
+        ("--device /dev", "would let"),
         ("-v @:/data", "cannot hide"),
         ("-v /dev:/dev", "cannot hide"),
         ("--mount type=bind,source=@/store/copies,target=/m,ro", "cannot hide"),
@@ -86,6 +89,14 @@ async def test_nor_can_a_wrappers(home, word, value):
 )
 async def test_an_option_that_leads_to_other_starts_is_refused(home, options, why):
     assert why in await refusal(home, boxed(home, options))
+
+
+@needs_root
+@pytest.mark.parametrize(("path", "said"), [("/run", ""), ("/var/run", ""), ("/run/udev", "ran\n")])
+def test_so_is_a_mount_that_holds_the_daemons_socket(home, capfd, path, said):
+    mounts = "mount -t tmpfs none /run; touch /run/docker.sock; mkdir /run/udev"
+    assert confined(home, 0, "echo ran", mounts, mounted=[path], has_daemon=True).communicate()[0] == said
+    assert said or "cannot hide /run/docker.sock" in capfd.readouterr().err
 
 
 async def test_a_container_that_the_agent_could_not_stop_is_refused(home):
@@ -183,6 +194,20 @@ async def test_a_start_that_cannot_be_cleaned_up_ends_once_its_runtime_is_correc
         await until(lambda: "failed" in agent.trouble(start) or "status 1" in agent.trouble(start))
         write(home / "draft", tomli_w.dumps({"runtimes": right})).replace(home / "runtimes.toml")
         await agent.next(start, ServerExited)
+
+
+async def test_another_daemon_cannot_speak_for_a_container_whose_keeper_has_gone(home, monkeypatch):
+    monkeypatch.setattr(servers, "_STRAYS_WAIT_S", 0)
+    async with launcher(home, boxed(home, "")) as agent:
+        start = await agent.run("r", gpus=(0,))
+        processes = [server := agent.server(start), *server.parents()[:2]]
+    for process in reversed(processes):
+        process.kill()
+    await until(lambda: all(map(is_gone, processes)))
+    write(home / "box/docker", "#!/bin/sh\nexit 1")
+    async with launcher(home, boxed(home / "other", "")) as agent:
+        await until(lambda: "status 1" in agent.trouble(start) or agent.seen(start, ServerExited))
+        assert agent.servers.gpus.busy and not agent.seen(start, ServerExited)
 
 
 async def test_a_container_that_has_not_begun_to_run_goes_with_its_start(home):

@@ -36,6 +36,14 @@ def test_a_card_that_nothing_knows_is_refused(driver):
         found.share(["GPU-9"])
 
 
+def test_a_card_whose_device_is_missing_is_not_replaced_by_the_next(driver):
+    (driver / "nvidia0").unlink()
+    (found := Cards()).look()
+    assert found.share(["2"]).devices[0] == f"{driver}/nvidia1"
+    with pytest.raises(WeightlineError, match="lists GPU 1"):
+        found.share(["1"])
+
+
 async def test_a_launch_makes_the_devices_that_a_boot_leaves_out_and_numbers_its_cards_from_zero(
     home, driver
 ):

@@ -7,7 +7,7 @@ from weightline.agent.launcher import mount_table
 from weightline.agent.launcher.keeper_record import SERVER_HOME, SHARED_MEMORY, Exposure
 from weightline.agent.launcher.machine_tree import MachineTree
 from weightline.agent.launcher.mount_table import within
-from weightline.agent.launcher.system_paths import KERNELS, MIXED, SYSTEM_FOLDERS
+from weightline.agent.launcher.system_paths import DAEMON_SOCKETS, KERNELS, MIXED, SYSTEM_FOLDERS
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -169,7 +169,8 @@ class AllowList:
     def _check_mount(self, path: str) -> None:
         """A daemon mounts it for a container, and leaves nothing out."""
         real = self._tree.resolve(path)[0]
-        for name in sorted(self._tree.hidden):
+        sockets = (name for pattern in DAEMON_SOCKETS.split() for name in self._tree.matches(pattern))
+        for name in sorted({*self._tree.hidden, *sockets}):
             # The folder of the copies in memory is made with the first of them.
             if within(real, name) or (
                 within(name, real) and (self._tree.look(name) or within(name, SHARED_MEMORY))

@@ -90,6 +90,9 @@ class Cards:
         if name.isdecimal():
             uuids = {device.uuid for device in self.listing if int(device.gpu) == int(name)}
             listed = [card for card in self._cards if card.uuid in uuids]
+            if uuids and not listed and len({each.gpu for each in self.listing}) != len(self._cards):
+                message = f"`nvidia-smi -L` lists GPU {name}, but no device in /dev is known to be that card"
+                raise WeightlineError(Code.BAD_CONFIG, message)
             is_unlisted = not uuids and self.listing
             return None if is_unlisted else next(iter(listed or self._cards[int(name) :]), None)
         numbers = {device.gpu for device in self.listing if device.uuid.startswith(name.lower())}

@@ -23,8 +23,8 @@ _SWITCHES = re.compile(
 """The options of `run` that take no value."""
 _LONG_NAMES = {"v": "--volume", "e": "--env"}
 _UNCONFINABLE = re.compile(
-    r"--privileged=(?!false)|--pid=host|--volumes-from=|--use-api-socket=(?!false)"
-    r"|--cap-add=(?i:.*(all|sys_admin|dac_read_search))|--device=/dev/nvidia(\d|-caps/?(:|$))"
+    r"--privileged=(?!false)|--pid=(host|container:|ns:)|--volumes-from=|--use-api-socket=(?!false)"
+    r"|--cap-add=(?i:.*(all|sys_admin|dac_read_search))|--device=/dev(/nvidia\d|(/nvidia-caps)?/?(:|$))"
     r"|--device-cgroup-rule=[ac] (195|\*)|--(volume|mount)=.*(docker|containerd|podman)\.sock"
 )
 _READ_ONLY = re.compile(r'(?i)[:,]"?(ro|readonly)\b')

@@ -324,7 +324,8 @@ class Servers:
 
         with held:
             await processes.kill_strays(self._root, start_id)
-            await clean_up(launched, Notes(), self._present_runtime, self.logs.files(start_id), report)
+            (notes := Notes()).has_served = True  # It may have, and its keeper can no longer say.
+            await clean_up(launched, notes, self._present_runtime, self.logs.files(start_id), report)
         self._orphans.remove(launched)
         if self._has_booted:
             self._emit(events.ServerExited(start_id, KEEPER_KILLED))

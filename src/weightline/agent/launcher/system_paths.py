@@ -71,9 +71,10 @@ LINKS = ("/var/run", "/etc/mtab")
 SYSTEM_PREFIXES = ("/usr", "/usr/local", "~/.local")
 """The system's Python finds its packages under all of these."""
 
+DAEMON_SOCKETS = "/run/docker.sock /run/containerd /run/podman /run/user/*/docker.sock /run/user/*/podman"
 DAEMON_CLIENTS = (
-    "/run/docker.sock /run/containerd /run/podman /run/containers /run/dbus /run/systemd /run/cdi "
-    "/run/user/*/docker.sock /run/user/*/podman /etc/docker /etc/containers /etc/nerdctl /etc/cni /etc/cdi "
+    f"{DAEMON_SOCKETS} /run/containers /run/dbus /run/systemd /run/cdi "
+    "/etc/docker /etc/containers /etc/nerdctl /etc/cni /etc/cdi "
     "/etc/subuid /etc/subgid /var/lib/containers /var/lib/nerdctl ~/.docker ~/.config/containers"
 )
 """Seen only by a runtime that has a `daemon`."""

@@ -243,6 +243,7 @@ def test_a_copy_that_the_page_cache_holds_is_left_there():
     while not pinned.is_given():
         scene.agent.chores()[0]()
     assert reads(scene) == 0 and not any(scene.agent._carried.values())
+    assert pinned.finish(scene) and not any(scene.agent._carried.values()) and not scene.agent.uncached
 
 
 def test_damage_that_a_custodians_read_finds_ends_the_check(scene):
