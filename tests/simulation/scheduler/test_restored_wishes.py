@@ -533,6 +533,26 @@ def test_a_restart_since_the_backup_replaces_each_server_once(old_agents, is_fin
     assert new <= fleet.servers().keys() - before == fleet.servers().keys()
 
 
+@pytest.mark.parametrize("machines", [4, 2])
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_group_that_is_newer_than_the_backup_is_replaced_if_a_member_is_never_heard(rank, machines):
+    fleet = serving(0, machines=machines)
+    backup = fleet.back_up()
+    fleet.change(replicas=1, machines=2)
+    (group,) = fleet.catalog.starts_of_deployment["chat"].values()
+    fleet.cut = {group.machines[rank]}
+    fleet.restore(backup)
+    fleet.run(8)
+    assert group.machines[rank] in fleet.catalog.starts[group.name].reason.message
+    fleet.change(version="a:1", replicas=1, machines=2)
+    fleet.run(10)
+    replicas = fleet.catalog.starts_of_deployment["chat"].values()
+    if machines == 4:
+        assert [(each.is_serving, each.name == group.name) for each in replicas] == [(True, False)]
+    else:
+        assert fleet.chat.reason and [each.name for each in replicas] == [group.name]
+
+
 def restored_without_machines(fleet: Restores, backup: list) -> None:
     fleet.cut = set(fleet.agents)
     fleet.restore(backup)

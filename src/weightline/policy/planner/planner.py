@@ -99,10 +99,12 @@ class Planner:
         sharing = self._sharing = Sharing(
             fleet, needs, None if Feature.DEMAND in settings.without else histories
         )
-        standing_by = StandingBy(state, warmer, needs, placing, self.queue, sharing)
+        standing_by = StandingBy(state, warmer, needs, placing, self.queue, sharing, self._placer.spreading)
         self.place_standby = standing_by.place
         self.has_standby_on = standing_by.has_one_on
         self.looseness = standing_by.looseness
+        self.in_spread_order = standing_by.in_spread_order
+        self.overfull = standing_by.overfull
         self.could_activate = standing_by.could_activate
         self.standby_share = sharing.share
 
@@ -256,7 +258,12 @@ class Planner:
         if old and old.machine and old.gpus and not (stays or old.is_dispensable):
             self._reserving.gpus_freed(self._fleet.host(old.machine))
         if not stays or (
-            old and new and (State.STOPPING in (old.state, new.state) or old.reason != new.reason)
+            old
+            and new
+            and (
+                State.STOPPING in (old.state, new.state)
+                or (old.reason, old.stands_down) != (new.reason, new.stands_down)
+            )
         ):
             spreading.count(old, -1)
             spreading.count(new, 1)

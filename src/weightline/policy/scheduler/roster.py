@@ -1,6 +1,7 @@
 """The record of a replica of several machines. It is worked out from its members', in the same commit."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -98,11 +99,23 @@ def _with_seats(group: Group, members: Sequence[Start]) -> Group:
     return replace(group, seats=tuple(seats))
 
 
+def _why_unheard(group: Group, members: Sequence[Start]) -> Iterator[Reason]:
+    ranks = {each.rank for each in members} if group.adopted else range(len(group.seats))
+    for rank, seat in enumerate(group.seats):
+        if rank not in ranks:
+            message = (
+                f"rank {rank}: machine {seat.machine} has not reported it since the catalog was restored"
+            )
+            yield Reason(Code.MACHINE_SILENT, message)
+
+
 def _summary(replica: Start, members: Sequence[Start]) -> Start:
     group, first = _with_seats(group_of(replica), members), members[0]
     if group.fate:
         return replace(replica, group=group, state=State.STOPPING, stop_at=None)
-    reasons = (each.of_rank(each.reason) for each in members if each.reason)
+    reasons = chain(
+        (each.of_rank(each.reason) for each in members if each.reason), _why_unheard(group, members)
+    )
     fetched_at = [each.fetched_at or 0.0 for each in members if each.fetched]
     delays = [replace(delay, reason=each.of_rank(delay.reason)) for each in members for delay in each.delays]
     longest = sorted(delays, key=lambda delay: delay.since - delay.until)[:MAX_DELAYS]

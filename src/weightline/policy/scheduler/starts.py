@@ -114,9 +114,9 @@ class Starts:
         standby: bool = False,
     ) -> list[Assignment] | Reason:
         """Where each rank of one replica would go. It books nothing."""
-        if standby:
-            return self._planner.place_standby(spec, self._cache.now, avoid, deployment)
         suspects = self.faulty.suspects(spec)
+        if standby:
+            return self._planner.place_standby(spec, self._cache.now, avoid, deployment, suspects)
         return self._planner.place_replica(
             spec, self._cache.now, avoid, deployment, suspects, survivors, preempts
         )
@@ -172,7 +172,7 @@ class Starts:
         decision = (
             spot.why + self._naming_losers(start, spot) + (f" (moved because {cause})" if cause else "")
         )
-        gpus = () if start.owner else spot.gpus if spot.preempts or start.standby else self._gpus_at(spot)
+        gpus = () if start.owner else spot.gpus if spot.preempts else self._gpus_at(spot, start.standby)
         awaits = spot.preempts or self._planner.has_standby_on(spot.machine, gpus)
         moved = replace(
             start,
@@ -196,11 +196,11 @@ class Starts:
         names = [loser.replica_id for loser in self._cache.state.holders_of_awaited(winner)]
         return f"; it preempts {', '.join(names[:3])}" + (f" and {len(names) - 3} more" if names[3:] else "")
 
-    def _gpus_at(self, spot: Assignment) -> tuple[int, ...]:
+    def _gpus_at(self, spot: Assignment, standby: bool) -> tuple[int, ...]:
         failures = self.faulty.failed_gpus(spot.machine)
         if failures.keys().isdisjoint(spot.gpus):
             return spot.gpus
-        return self._planner.soundest_gpus(spot.machine, len(spot.gpus), failures)
+        return self._planner.soundest_gpus(spot.machine, len(spot.gpus), failures, standby)
 
     def unassign(self, start: Start, reason: Reason) -> None:
         """Undoes a queued replica's booking, all of it, so that no part of a group holds GPUs in vain."""

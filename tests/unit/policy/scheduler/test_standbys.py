@@ -1,6 +1,7 @@
 """Standbys serve in one commit when they are needed, and count for nothing until then."""
 
-from itertools import product
+from collections import Counter
+from itertools import pairwise, product
 from random import Random
 
 import pytest
@@ -10,13 +11,15 @@ from tests.support.policy.attaching import AttachingFleet
 from tests.support.policy.deployments import LOAD_S, change, chat, crash, move, run_until
 from tests.support.policy.reloading import ReloadingFleet
 from tests.support.policy.scheduling import Fleet, holding, manifest
+from weightline.policy.planner.index.fleet import MOST_GPULESS_STANDBYS
+from weightline.policy.scheduler.deployments import standbys as of_deployments
 from weightline.records import commands
 from weightline.records.attachments import Target
 from weightline.records.deployments import DeploymentChanges
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Phase
-from weightline.records.starts import Start, StartSpec, State
+from weightline.records.reports import CopyWork, Phase
+from weightline.records.starts import BEHIND_STANDBYS, Start, StartSpec, State
 
 
 def deployed(replicas: int, standby: int, size: int = 8, each: int = 1, **more: object) -> AttachingFleet:
@@ -429,3 +432,119 @@ def test_several_activations_together_leave_the_gpus_that_another_deployment_has
     assert len(serving(fleet)) == 4
     fleet.run(30)
     assert sorted(len(start.gpus) for start in fleet.running()) == [1, 1, 1, 1, 4]
+
+
+def places(fleet: Fleet, starts: set[str]) -> tuple[Counter[str], Counter[str]]:
+    """How many of them each machine has, and each rack."""
+    machines = [fleet.catalog.starts[name].machine for name in starts]
+    return Counter(machines), Counter(fleet.catalog.machines[name].spec.rack for name in machines)
+
+
+@pytest.mark.parametrize("standby", [1, 2, 5])
+def test_a_deployment_that_grows_through_them_is_spread_in_a_busy_fleet(standby):
+    fleet = deployed(0, 0, size=8, each=8)
+    others = fleet.submit(commands.CreateStarts("key", StartSpec("m:2", 8), 4)).starts
+    change(fleet, replicas=1, standby=standby)
+    for count in range(2, 9):
+        fleet.run(3 * LOAD_S)
+        change(fleet, replicas=count)
+        replicas = serving(fleet) - {each.name for each in others}
+        assert len(replicas) == count
+        assert all(max(each.values()) <= -(-count // 2) for each in places(fleet, replicas))
+
+
+def test_those_that_crowd_a_machine_move_once_another_has_room():
+    fleet = deployed(0, 0, size=2, each=8)
+    fleet.submit(commands.SetDuty(("m1",), Duty.CORDONED))
+    change(fleet, replicas=1, standby=5)
+    fleet.run(3 * LOAD_S)
+    fleet.submit(commands.SetDuty(("m1",), Duty.ACTIVE))
+    fleet.run(30 * LOAD_S)
+    assert len(fleet.ended) == 3
+    change(fleet, replicas=6)
+    assert places(fleet, serving(fleet))[0] == {"m0": 3, "m1": 3}
+
+
+def test_replicas_that_come_back_from_their_drain_are_spread():
+    fleet = deployed(6, 6, size=2, each=3, drain_s=20)
+    change(fleet, replicas=0)
+    fleet.run(1)
+    change(fleet, replicas=4)
+    assert places(fleet, serving(fleet))[0] == {"m0": 2, "m1": 2}
+
+
+def test_a_gpu_on_which_one_has_failed_is_used_last():
+    fleet = deployed(1, 0, size=1, each=8)
+    fleet.breaks = lambda start: start.gpus == (1,)
+    change(fleet, standby=2)
+    fleet.run(3 * LOAD_S)
+    assert len(ready(fleet)) == 2 and len(fleet.ended) == 1
+
+
+@pytest.mark.parametrize("gpus", [0, 1])
+def test_a_machine_that_is_full_of_them_ends_no_search(gpus):
+    fleet = deployed(0, 0, size=2, gpus=gpus)
+    fleet.submit(commands.SetDuty(("m1",), Duty.CORDONED))
+    changes = DeploymentChanges("m:2", 0, gpus=0, standby=MOST_GPULESS_STANDBYS + 1)
+    fleet.submit(commands.ChangeDeployment("cpu", changes, create=True))
+    fleet.run(3 * LOAD_S)
+    assert len(fleet.catalog.standbys_of["cpu"]) == MOST_GPULESS_STANDBYS
+    if not gpus:
+        fleet.submit(commands.SetDuty(("m1",), Duty.ACTIVE))
+    change(fleet, standby=1)
+    fleet.run(3 * LOAD_S)
+    assert len(ready(fleet)) == 1
+
+
+def test_none_takes_back_disk_room_that_one_has_given_up_until_the_fetch_is_over():
+    fleet = deployed(0, 1, size=1)
+    for reason in (BEHIND_STANDBYS, Reason(Code.STALLED, "what it replaces is being checked", "last_copy")):
+        fleet.work = lambda _, reason=reason: (CopyWork("a:1", Phase.WAITING, 0, 1, reason=reason),)
+        fleet.run(3 * LOAD_S)
+        assert not standbys(fleet) and len(fleet.ended) == 1
+    fleet.work = lambda _: ()
+    run_until(fleet, lambda: ready(fleet), 200)
+
+
+@pytest.mark.parametrize("fault", ["mistyped", "crashing"])
+def test_at_zero_a_bad_release_leaves_the_good_one_standing_by(fault):
+    fleet = deployed(1, 1)
+    change(fleet, replicas=0)
+    fleet.run(3 * LOAD_S)
+    before = ready(fleet)
+    fleet.breaks = lambda start: start.spec.version == "m:2"
+    change(fleet, **{"runtime": "typo"} if fault == "mistyped" else {"version": "m:2"})
+    fleet.run(6 * LOAD_S)
+    assert chat(fleet).needs_operator and (ready(fleet) == before) == (fault == "mistyped")
+    change(fleet, replicas=1)
+    assert [fleet.catalog.starts[name].spec for name in serving(fleet)] == [chat(fleet).last_good]
+
+
+def test_a_wider_canary_does_not_end_them():
+    fleet = deployed(0, 0, size=3, each=8)
+    fleet.submit(commands.SetDuty(("m2",), Duty.CORDONED))
+    change(fleet, replicas=4, standby=2)
+    fleet.run(3 * LOAD_S)
+    before = ready(fleet)
+    fleet.submit(commands.SetDuty(("m2",), Duty.ACTIVE))
+    change(fleet, version="m:2", gpus=8, canary=1)
+    fleet.run(12 * LOAD_S)
+    assert ready(fleet) == before and len(before) == 2
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_many_change_their_role_in_bounded_steps_and_none_is_replaced(monkeypatch, machines):
+    fleet = deployed(0, 20, size=12, each=4, machines=machines, drain_s=0)
+    monkeypatch.setattr(of_deployments, "CHANGES_PER_PASS", 6)
+    names = ready(fleet)
+    assert len(names) == 20
+    for count in (20, 0):
+        steps = [len(serving(fleet))]
+        change(fleet, replicas=count)
+        steps.append(len(serving(fleet)))
+        for _ in range(20):
+            fleet.commit()
+            steps.append(len(serving(fleet)))
+        assert max(abs(after - before) for before, after in pairwise(steps)) == 6 // machines
+        assert steps[-1] == count
+        assert {each.name for each in fleet.catalog.with_standbys("chat")} >= names or not count

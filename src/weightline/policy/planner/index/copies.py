@@ -339,9 +339,12 @@ class CopyIndex:
             self.version(name).verified ^= host.bit
         if report.resident != last.resident or _reads(report) != _reads(last):
             self.set_load(host, None if host.load and host.load.name in report.resident else host.load)
-        if host.standbys or self.clearing:
-            is_clearing = any(work.reason == BEHIND_STANDBYS for work in report.work)
-            self.clearing = assign(self.clearing, host.bit, is_clearing)
+        if host.standbys or host.clearing_for:
+            # A new standby would pin the victim again, which may take long to be checked and evicted.
+            awaited = {*(work.version for work in report.work), *(each.name for each in host.fetches)}
+            behind = {work.version for work in report.work if work.reason == BEHIND_STANDBYS}
+            host.clearing_for = behind | awaited.intersection(host.clearing_for)
+            self.clearing = assign(self.clearing, host.bit, bool(host.clearing_for))
         if report.work or host.fetches or host.called_off:
             self._hear_of_fetches(host, {work.version: work for work in report.work}, now)
 

@@ -122,6 +122,8 @@ class MachineEntry:
     load_deadline: float = 0.0
     """An agent may be unable to keep a copy in memory, and so never report that it does."""
     reads: set[VersionState] = field(default_factory=set)
+    clearing_for: Collection[str] = ()
+    """The copies for whose room its standbys have had to go, until they have arrived or are given up."""
     called_off: set[str] = field(default_factory=set)
     """Fetches that were ended here but may still show in its reports."""
 

@@ -20,6 +20,8 @@ RoomKind = Literal["ready", "shared"]
 SCARCE_IDLE_SHARE = 0.14
 """With a smaller share of the machines idle, large replicas may soon find none."""
 _REMEMBERED_VERSIONS = 64
+MOST_GPULESS_STANDBYS = 64
+"""On one machine. Nothing else bounds the standbys that need no GPU."""
 EFFORT_PER_CALL = 400
 """How many machines one call of the planner may compare, count or advise.
 
@@ -69,6 +71,8 @@ class Fleet:
         self.by_free_gpus: list[Mask] = [0]
         """The usable machines, by their number of free GPUs."""
         self.with_standbys: Mask = 0
+        self.full_of_standbys: Mask = 0
+        """Those that have MOST_GPULESS_STANDBYS."""
         self._by_idle_gpus: defaultdict[int, Mask] = defaultdict(int)
         """Those machines, by their number of free GPUs on which no standby runs."""
         self.idle: Mask = 0
@@ -200,6 +204,8 @@ class Fleet:
 
     def _count_idle_gpus(self, host: MachineEntry) -> None:
         idle = free_gpus(host, host.busy_gpus | mask_of(host.standbys))
+        is_full = sum(not each.spec.gpus for each in host.standbys) >= MOST_GPULESS_STANDBYS
+        self.full_of_standbys = assign(self.full_of_standbys, host.bit, is_full)
         before, host.idle_gpus = host.idle_gpus, len(idle) if host.standbys else None
         for count in before, host.idle_gpus:
             if count is not None:

@@ -4,7 +4,7 @@ from collections.abc import Collection, Mapping
 
 from weightline.policy.planner.index.copies import CopyIndex
 from weightline.policy.planner.index.fleet import EFFORT_PER_CALL
-from weightline.policy.planner.index.gpus import free_gpus, gpus_of, pick_soundest
+from weightline.policy.planner.index.gpus import free_gpus, gpus_of, mask_of, pick_soundest
 from weightline.policy.planner.index.masks import members, without
 from weightline.policy.planner.placement import filters
 from weightline.policy.planner.placement.filters import Need
@@ -109,7 +109,11 @@ class Capacity:
         need, host = self._needs.of(spec), self._fleet.by_name.get(machine)
         return isinstance(need, Need) and host is not None and self._fleet.has_room(host, need.versions)
 
-    def soundest_gpus(self, machine: str, count: int, failures: Mapping[int, int]) -> tuple[int, ...]:
+    def soundest_gpus(
+        self, machine: str, count: int, failures: Mapping[int, int], standby: bool
+    ) -> tuple[int, ...]:
         """Those of the machine's free GPUs that have had the fewest failures. There must be enough."""
         host = self._fleet.by_name[machine]
-        return pick_soundest(free_gpus(host, host.busy_gpus), count, failures)
+        return pick_soundest(
+            free_gpus(host, host.busy_gpus | mask_of(host.standbys if standby else ())), count, failures
+        )

@@ -35,6 +35,8 @@ class Need(NamedTuple):
     doomed: frozenset[str] = frozenset()
     """The replicas that those members preempt, while none of them is booked."""
     standby: bool = False
+    last: Mask = 0
+    """Machines to use only if spreading leaves no others."""
     set_aside: Mask = 0
 
     def room_bytes(self) -> int:

@@ -78,7 +78,7 @@ class Placer:
             candidates = prefer(candidates, self._fleet.with_free_gpus(need.gpus))
             candidates = prefer(candidates, self._yielding.machines_of(need.doomed))
         candidates = shun(shun(candidates, need.reserved.on_loan), self._fleet.slow_disks)
-        return self.spreading.preferred(need, prefer(candidates, need.near))
+        return shun(self.spreading.preferred(need, prefer(candidates, need.near)), need.last)
 
     def assignment(self, need: Need, choice: Choice) -> Assignment:
         host, seconds = choice.host, choice.seconds

@@ -47,7 +47,9 @@ class Placing:
         if isinstance(wish, Reason):
             return wish
         if closed is not None:
-            wish = wish._replace(avoided=wish.avoided | closed, standby=True)
+            # Once activated it would break up an idle machine, so in a busy fleet it waits for a fetch.
+            last = fleet.idle if wish.gpus and 2 * fleet.idle.bit_count() < fleet.size else 0
+            wish = wish._replace(avoided=wish.avoided | closed, standby=True, last=last)
         if survivors and size == 1:
             wish = wish._replace(
                 near=fleet.mask(survivors.values()) & (wish.version.holders | wish.version.incoming)

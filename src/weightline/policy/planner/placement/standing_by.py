@@ -3,7 +3,7 @@
 The index counts a standby's GPUs and disk room as free, so no other decision has to know of standbys.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator, Sequence
 from functools import reduce
 from operator import or_
 
@@ -12,20 +12,20 @@ from msgspec.structs import replace
 from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.entities import Purpose, VersionState
 from weightline.policy.planner.index.gpus import free_gpus, mask_of, pick
-from weightline.policy.planner.index.masks import Mask, without
+from weightline.policy.planner.index.masks import Mask, members, without
 from weightline.policy.planner.placement import filters
+from weightline.policy.planner.placement.filters import Need
 from weightline.policy.planner.placement.needs import Needs
 from weightline.policy.planner.placement.placer import Assignment
 from weightline.policy.planner.placement.placing import Placing
 from weightline.policy.planner.placement.queue import Queue
 from weightline.policy.planner.placement.sharing import Sharing
+from weightline.policy.planner.placement.spreading import Spreading
 from weightline.policy.state import CatalogState
 from weightline.records.levels import STANDBYS_LEVEL
 from weightline.records.reasons import Code, Reason
 from weightline.records.starts import PIN_RUNTIMES, Start, StartSpec, State
 
-MOST_A_MACHINE = 64
-"""Nothing else bounds the standbys that need no GPU."""
 NO_IDLE_GPUS = Reason(Code.NO_CAPACITY, "no machine that suits it has idle GPUs and disk room to spare")
 GAVE_WAY = Reason(Code.NO_CAPACITY, "one has lately given way, so the next waits two minutes", "gave_way")
 AWAITS_COPY = Reason(Code.NOT_READY, "its copy is being fetched in the background")
@@ -40,15 +40,24 @@ class StandingBy:
         placing: Placing,
         queue: Queue,
         sharing: Sharing,
+        spreading: Spreading,
     ) -> None:
         self._warmer, self._index, self._fleet = warmer, warmer.index, warmer.index.fleet
         self._state, self._needs, self._placing, self._queue = state, needs, placing, queue
-        self._sharing = sharing
+        self._sharing, self._spreading = sharing, spreading
 
     def place(
-        self, spec: StartSpec, now: float, avoid: Collection[str], deployment: str | None
+        self,
+        spec: StartSpec,
+        now: float,
+        avoid: Collection[str],
+        deployment: str | None,
+        suspects: Collection[str],
     ) -> list[Assignment] | Reason:
-        """Only beside its copies, so that its fetch is warming, which gives way to every start's."""
+        """Where a replica would go, among the machines on which it is in nobody's way.
+
+        It starts only beside its copies, so that its fetch is warming, which gives way to every start's.
+        """
         fleet = self._fleet
         if isinstance(need := self._needs.of(spec), Reason):
             return need
@@ -62,17 +71,13 @@ class StandingBy:
         closed |= without(fleet.registered, fleet.having("level", STANDBYS_LEVEL))
         closed |= sum(fleet.having("default", pin) for pin in PIN_RUNTIMES if spec.runtime is None)
         closed |= self._unable_to_fetch({version for rank in ranks for version in rank.versions})
-        # Once activated it would break up an idle machine, so in a busy fleet it sooner waits for a fetch.
-        is_busy = need.gpus and 2 * fleet.idle.bit_count() < fleet.size
-        for shut in (closed | fleet.idle, closed) if is_busy else (closed,):
-            spots = self._placing.place_replica(spec, now, avoid, deployment, preempts=False, closed=shut)
-            if not isinstance(spots, Reason):
-                break
+        closed |= 0 if need.gpus else fleet.full_of_standbys
+        spots = self._placing.place_replica(
+            spec, now, avoid, deployment, suspects, preempts=False, closed=closed
+        )
         if isinstance(spots, Reason):
             return NO_IDLE_GPUS if spots.code is Code.NO_CAPACITY else spots
         hosts = [fleet.by_name[spot.machine] for spot in spots]
-        if any(len(host.standbys) >= MOST_A_MACHINE for host in hosts):
-            return NO_IDLE_GPUS
         lacking = [
             (h, v) for h, rank in zip(hosts, ranks, strict=True) for v in rank.versions if v not in h.held
         ]
@@ -99,6 +104,31 @@ class StandingBy:
         """The free GPUs on its machines. Activating the tightest first lets the emptier machines empty."""
         hosts = filter(None, map(self._fleet.by_name.get, standby.machines))
         return sum(host.level or 0 for host in hosts)
+
+    def in_spread_order(self, standbys: Sequence[Start]) -> Iterator[Start]:
+        """Those of one release, each when a new replica could be sent to its machines. It yields them all.
+
+        The caller activates one, or passes it over, before it takes the next.
+        """
+        need = self._needs.of(standbys[0].spec, standbys[0].deployment) if standbys else None
+        left = [(each, self._fleet.mask(each.machines)) for each in standbys]
+        while left and isinstance(need, Need):
+            candidates, passed = reduce(or_, (machines for _, machines in left)), []
+            liked = self._spreading.uncrowded(need, candidates)
+            for standby, machines in left:
+                if machines & liked or not machines:
+                    yield standby
+                    liked = self._spreading.uncrowded(need, candidates)
+                else:
+                    passed.append((standby, machines))
+            left = passed
+
+    def overfull(self, deployment: str, spec: StartSpec) -> list[Iterator[str]]:
+        """The machines of an overfull rack, and then such a machine, if others could run the release."""
+        need = self._needs.of(spec)
+        able = need.possible & self._fleet.usable if isinstance(need, Need) else 0
+        masks = (mask for mask in self._spreading.overfull(deployment, spec) if mask and without(able, mask))
+        return [(self._fleet.hosts[index].name for index in members(mask)) for mask in masks]
 
     def could_activate(self, standby: Start) -> bool:
         """Whether its machines pass every rule for a new replica of its deployment."""

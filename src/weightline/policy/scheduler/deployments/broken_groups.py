@@ -83,8 +83,12 @@ class BrokenGroups:
         ]
 
     def _is_partly_silent(self, start: Start) -> bool:
+        """After a restore, a member that has yet to be heard of has no record."""
         members = self._cache.state.bookings(start)
-        return 0 < sum(self._liveness.is_silent(member.machine or "") for member in members) < len(members)
+        heard = sum(not self._liveness.is_silent(member.machine or "") for member in members)
+        return heard > 0 and (
+            heard < len(members) or bool(start.group and roster.unheard(self._cache, start.name))
+        )
 
     def warm_spares(self, census: Census, to_warm: dict[str, list[str]]) -> None:
         """Has another machine fetch a silent member's copies, while the decision to replace it waits.

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from enum import IntEnum
 from operator import countOf
 
+from weightline.policy.scheduler import roster
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.context import Context
 from weightline.policy.scheduler.deployments.plan import Plan
@@ -119,8 +120,10 @@ class Census:
 
     def _is_away(self, start: Start) -> bool:
         if start.group:
-            return any(map(self._is_away, self._cache.state.bookings(start)))
-        return start.machine is None or self._spares.gives_up(start)
+            members = *self._cache.state.bookings(start), *roster.unheard(self._cache, start.name)
+            return any(map(self._is_away, members))
+        machine = self._cache.state.machines.get(start.machine or "")
+        return machine is None or machine.dead or self._spares.gives_up(start)
 
     def _is_wanted(self, start: Start) -> bool:
         is_new = start.name == self._deployment.retry if self.plan.is_retry else start.spec == self.plan.new

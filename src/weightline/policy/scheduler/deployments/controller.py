@@ -57,6 +57,8 @@ class Deployments:
         self._most_used: dict[str, int] = {}
         """What each of those teams has used at most since then."""
         self._start_ended = False
+        self._writes = 0
+        """Of replicas and standbys, ever."""
         self._openings = (0, 0)
         self._led_since_s = 0.0
         self._stuck, self._ages = Stuck(context.cache), Ages(context.cache)
@@ -161,7 +163,7 @@ class Deployments:
         state = self._cache.state
         self._note_changed_versions()
         due = self._due | dict.fromkeys(self._queue.waiting if self._room_was_freed else ())
-        most_starts, deferred = len(state.starts) + STARTS_PER_STEP, []
+        most_writes, deferred = self._writes + STARTS_PER_STEP, []
         is_early = self._cache.working_s - self._led_since_s < REPLACE_WITHIN_S
         unknown = restoring.not_yet_known(self._cache, due) if is_early else ()
         if state.deleted_deployments.unknown_since and not (is_early and restoring.awaits_any(self._cache)):
@@ -172,10 +174,11 @@ class Deployments:
         chosen = {*self._within_bounds(order, unknown), *self._within_bounds(due, unknown)}
         self.unfinished = any(name not in chosen and name not in unknown for name in order)
         for name in order:
-            if len(state.starts) >= most_starts or name not in chosen:
+            if self._writes >= most_writes or name not in chosen:
                 deferred.append(name)
             elif known := state.deployments.get(name):
                 self._attend(known)
+        self.unfinished |= self._writes >= most_writes
         deferred += [name for name in due if name in self._rollouts and self._rollouts[name].unfinished]
         # What was just written needs no second look until something else changes or time passes.
         self._due = dict.fromkeys(filter({*deferred}.__contains__, due))
@@ -413,12 +416,15 @@ class Deployments:
         known = self._cache.state.deployment_of(start)
         if known is None or start.replica_id in known.stuck:
             return
+        is_rolling = known.last_good not in (None, known.spec)
         if start.stands_aside:
             if start.state is State.FAILED and not start.member:
                 self._rollout(known).standbys.failed(start)
+                if is_rolling and start.spec == known.spec and not (known.replicas or known.has_served):
+                    # No replica can show that the release is bad, and the next request would have to.
+                    desired.write(self._cache, self._failed(known, start))
             return
         # A roll may have freed a failed replica's room, and needs it for another try or to go back.
-        is_rolling = known.last_good not in (None, known.spec)
         # A replacement may have to wait for a pause to end, or for its group's last member to go.
         has_failed = start.state is State.FAILED or (start.reason and start.reason.cause) == REBOOT_UNPROVEN
         is_kept = has_failed and (is_rolling or start.member or start.placed_at)
@@ -438,6 +444,7 @@ class Deployments:
     def _start_changed(self, old: Start | None, new: Start | None) -> None:
         if (start := new or old) and start.deployment:
             self._touch(start)
+            self._writes += 1
         self._start_ended |= new is None
 
     def _changed(self, old: LiveRecord | None, new: LiveRecord | None) -> None:

@@ -1,4 +1,4 @@
-"""Which replicas to stop or to activate first, so that about half survive any one machine or rack."""
+"""Which replicas to stop first, so that about half survive any one machine or rack."""
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -20,21 +20,6 @@ def crowding(
             if start.name not in chosen and held[places(start)[level]] > -(-count // 2):
                 chosen[start.name] = start
                 held.subtract(places(start))
-    return list(chosen.values())
-
-
-def spread_first(
-    candidates: Sequence[Start], serving: Sequence[Start], count: int, machines: Mapping[str, Machine]
-) -> list[Start]:
-    """All candidates. First come those that give no rack, and then no machine, over half of `count`."""
-    places = partial(_places, machines)
-    held = Counter(place for start in serving for place in places(start))
-    chosen: dict[str, Start] = {}
-    for levels in (2, 1, 0):
-        for start in (each for each in candidates if each.name not in chosen):
-            if all(held[place] < -(-count // 2) for place in places(start)[:levels]):
-                chosen[start.name] = start
-                held.update(places(start))
     return list(chosen.values())
 
 

@@ -73,7 +73,7 @@ class Rollout:
         """By copy, the machines that should fetch the new release while their old replicas still serve."""
         self.waits_for_room = False
         self.unfinished = False
-        """The last pass left replicas for the next to start."""
+        """The last pass left replicas for the next to start or change."""
         self.next_look_s = 0.0
         """When it needs a pass even if nothing changes."""
         self._context, self._cache, self._ages = context, context.cache, ages
@@ -108,6 +108,7 @@ class Rollout:
         refusal = None if deployment.stale else self._start_missing()
         self._overtake(None if self._plan.is_retry else self._plan.new, census.current)
         self._overtake(self._plan.good, census.old)
+        self.unfinished |= self.standbys.unfinished
         if not (self.unfinished or deployment.stale):
             self._make_room(refusal)
         self._keep_room(refusal)
@@ -118,7 +119,11 @@ class Rollout:
         self.unfinished |= reloading.unfinished
         after = self._conclude(refusal, reloading.hindrance() if census.moving else None)
         is_paused = self._paused and not self._plan.is_partial
-        return self.standbys.tend(after, may_launch=not (self.waits_for_room or self.unfinished or is_paused))
+        after = self.standbys.tend(
+            after, may_launch=not (self.waits_for_room or self.unfinished or is_paused)
+        )
+        self.unfinished |= self.standbys.unfinished
+        return after
 
     @property
     def lack(self) -> int:
@@ -363,6 +368,8 @@ class Rollout:
         never: Collection[str],
     ) -> Reason | None:
         """Avoids each of `ranks` in turn, for as long as that leaves room, and always avoids `never`."""
+        if self.standbys.unfinished:
+            return None
         context, name = self._context, self._deployment.name
         stands_in = spec != self._plan.new or self._lacking_stand_ins > 0
         count -= self.broken.awaited(spec)

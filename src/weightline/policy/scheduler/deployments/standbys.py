@@ -9,19 +9,19 @@ that it has too many of. The rest of a pass never sees them. Each is in one of t
 """
 
 import math
+from collections.abc import Iterator
 from functools import partial
-from itertools import islice
+from itertools import chain
 
 from msgspec.structs import replace
 
 from weightline.policy.scheduler import roles
 from weightline.policy.scheduler.deployments.ages import Ages
 from weightline.policy.scheduler.deployments.context import Context
-from weightline.policy.scheduler.deployments.crowding import spread_first
 from weightline.policy.scheduler.deployments.failures import BackOff
 from weightline.policy.scheduler.deployments.plan import STEADY_AFTER_S, Plan
-from weightline.policy.scheduler.deployments.shares import may_activate, standbys_allowed
-from weightline.records.deployments import Deployment
+from weightline.policy.scheduler.deployments.shares import release_of_standbys, standbys_allowed
+from weightline.records.deployments import UNPLACEABLE, Deployment
 from weightline.records.levels import STANDBYS_LEVEL
 from weightline.records.loads import Ability, Goal
 from weightline.records.machines import Duty, Machine
@@ -30,7 +30,10 @@ from weightline.records.starts import UNKILLABLE, Role, Start, StartSpec, State
 
 LOOK_AGAIN_S = 2.0
 """How often a deployment that lacks standbys looks for idle GPUs."""
-STARTS_PER_PASS = 100
+SPREAD_AGAIN_S = 10.0
+"""How often one whose standbys crowd a machine or rack looks for another."""
+STARTS_PER_PASS, CHANGES_PER_PASS = 100, 500
+"""Both count each member of a group. More would keep the leader from its commits for too long."""
 _FURTHEST_FIRST = (State.RUNNING, State.PLACED, State.QUEUED)
 _SHARED_OUT = Reason(Code.NO_CAPACITY, "its share of the idle GPUs has room for no more")
 
@@ -42,11 +45,14 @@ class Standbys:
         self._context, self._cache, self._ages = context, context.cache, ages
         self._rewrite = context.health.rewrite
         self._deployment, self._release = deployment, deployment.spec
-        self._allowed, self._saved_s = 0, list[float]()
+        self._allowed, self._crowds, self._saved_s = 0, 0, list[float]()
         self._back_off, self._failed_on = BackOff(), dict[str, None]()
         self._next_look_s = math.inf
         self._fit: list[int] | None = None
         """How many it would keep in each state, once a pass has had to know."""
+        self._changes_left = CHANGES_PER_PASS
+        self.unfinished = False
+        """This pass has left changes to the next, so no replica is to be started in a standby's place."""
 
     @property
     def is_due(self) -> bool:
@@ -54,32 +60,39 @@ class Standbys:
         if self._next_look_s <= self._cache.working_s:
             return True
         known = self._cache.state.deployments.get(self._deployment.name) if self._deployment.standby else None
-        return known is not None and standbys_allowed(self._context, known) != self._allowed
+        return known is not None and (
+            standbys_allowed(self._context, known) != self._allowed or len(self._overfull) != self._crowds
+        )
+
+    @property
+    def _overfull(self) -> list[Iterator[str]]:
+        return self._context.planner.overfull(self._deployment.name, self._release)
 
     def prepare(self, deployment: Deployment, plan: Plan) -> None:
-        """Standbys run the release that the next replica would, or the one that would replace a loss."""
-        is_untried = deployment.standing > 0 and not deployment.has_served
         self._deployment, self._fit = deployment, None
-        self._release = plan.good if plan.good and (plan.is_partial or is_untried) else plan.new
+        self._changes_left, self.unfinished = CHANGES_PER_PASS, False
+        is_planned = plan.holds or not deployment.standby
+        self._release = plan.new if is_planned else release_of_standbys(self._context, deployment)
 
     def activate(self, spec: StartSpec, count: int, only_ready: bool = False) -> list[Start]:
         """Returns at most so many replicas of that release, which serve from this commit on or once ready."""
         if count <= 0 or not self._live or self._bar_to(spec):
             return []
         cache, self._fit = self._cache, None
-        able = [start for start in self._best_first() if start.spec == spec and self._may_serve(start)]
+        able = [start for start in self._best_first() if start.spec == spec]
         ready = list(filter(self._is_ready, able))
         starting = [] if only_ready else [start for start in able if start.running_at is None]
-        if len(ready) > count:
-            replicas = cache.state.starts_of_deployment[self._deployment.name].values()
-            staying = [each for each in replicas if each.spec == spec and each.is_serving]
-            ready = spread_first(ready, staying, len(staying) + count, cache.state.machines)
+        order = self._context.planner.in_spread_order(ready) if len(ready) > count else ready
         change, activated = partial(_active, role=Role(False, cache.stamp()), now=cache.now), list[Start]()
         # Each takes GPUs, and what it leaves on its machine may be reserved for others.
-        for start in islice(filter(self._may_serve, (*ready, *starting)), count):
+        for start in filter(self._may_serve, chain(order, starting)):
+            if not self._may_change(start):
+                break
             activated.append(self._rewrite(start, change))
             if start.standby:
                 self._saved_s.append(max(0.0, (start.running_at or cache.now) - start.created_at))
+            if len(activated) == count:
+                break
         return activated
 
     def take(self, replica: Start) -> bool:
@@ -96,9 +109,14 @@ class Standbys:
         if rivals >= limit or self._is_unfit(replica) or not self._is_heard(replica):
             return False
         self._fit[_progress(replica)] += 1
-        role = Role(True, self._cache.stamp())
-        self._rewrite(replica, lambda each: roles.in_role(each, role))
+        if self._may_change(replica):  # Otherwise it serves until the next pass.
+            self._rewrite(replica, partial(roles.in_role, role=Role(True, self._cache.stamp())))
         return True
+
+    def _may_change(self, start: Start) -> bool:
+        self.unfinished |= self._changes_left <= 0
+        self._changes_left -= len(start.machines)
+        return not self.unfinished
 
     def tend(self, deployment: Deployment, may_launch: bool) -> Deployment:
         """Ends the pass, and returns the deployment's record with what there is to say of its standbys."""
@@ -111,28 +129,56 @@ class Standbys:
             if start.stands_down and not self._is_heard(start):
                 continue  # After a restore it may be serving.
             if kept >= self._allowed or (self._is_unfit(start) and not self._reloads(start)):
-                self._context.starts.stop(start)
+                if self._may_change(start):
+                    self._context.starts.stop(start)
                 continue
             kept += 1
-            if start.stands_down and start.stop_at is None:
+            if start.stands_down and start.stop_at is None and self._may_change(start):
                 self._drain(start)
         if (lack := self._allowed - kept) <= 0 and all(map(self._is_ready, self._live)):
             self._back_off.reason = None
-        why = self._launch(lack) if lack > 0 and may_launch else None
+        why = self._launch(lack) if lack > 0 and may_launch and not self.unfinished else None
         why = why or (_SHARED_OUT if self._allowed < deployment.standby else None)
         before, saved_s, self._saved_s = deployment.why_fewer_standbys, self._saved_s, []
         is_changing = any(not (start.standby and self._is_ready(start)) for start in self._live)
-        self._next_look_s = self._cache.working_s + LOOK_AGAIN_S if lack > 0 or is_changing else math.inf
+        bar = self._bar_at_rest()
+        wait_s = LOOK_AGAIN_S if lack > 0 or is_changing or bar else self._spread_out(may_launch)
+        self._next_look_s, self._crowds = self._cache.working_s + wait_s, len(self._overfull)
         return replace(
             deployment,
+            reason=deployment.reason or bar,
             # A refusal's wording may change at each look, which is not worth a commit.
             why_fewer_standbys=before if before and why and _kind(before) == _kind(why) else why,
             activations=deployment.activations + len(saved_s),
             saved_s=deployment.saved_s + sum(saved_s),
         )
 
+    def _bar_at_rest(self) -> Reason | None:
+        """At 0 replicas, why no machine could run the release that has been set, unlike the good one."""
+        deployment, bar_to = self._deployment, self._context.planner.could_ever_place
+        if deployment.replicas or self._release == deployment.spec or bar_to(self._release):
+            return None
+        return (bar := bar_to(deployment.spec)) and Reason(bar.code, bar.message, UNPLACEABLE)
+
+    def _spread_out(self, may_launch: bool) -> float:
+        """Moves a standby from an overfull machine or rack. Returns how soon to look again."""
+        wait_s, starts, name = math.inf, self._context.starts, self._deployment.name
+        may_launch &= self._allowed == self._deployment.standby and not (
+            self.unfinished or self._deployment.restored
+        )
+        for machines in map(set, self._overfull):
+            there = (
+                s for s in reversed(self._live) if s.spec == self._release and machines.issuperset(s.machines)
+            )
+            if standby := next(there, None):
+                wait_s, avoid = SPREAD_AGAIN_S, [*machines, *self._suspects]
+                if may_launch and starts.admit(self._release, 1, name, avoid, standby=True)[0]:
+                    starts.stop(standby)
+                    break
+        return wait_s
+
     def failed(self, start: Start) -> None:
-        """Pauses the launches, for longer with each round. Nothing else is held against the release."""
+        """Pauses the launches, for longer with each round."""
         now_s, ran_s = self._cache.working_s, self._ages.ran_s(start)
         if now_s - self._back_off.failed_s >= STEADY_AFTER_S:
             self._back_off, self._failed_on = BackOff(), {}
@@ -185,7 +231,7 @@ class Standbys:
     def _may_serve(self, start: Start) -> bool:
         is_sound = self._is_heard(start) and not (self._is_spent(start) or start.reload)
         # One that still drains has not given up its GPUs.
-        return is_sound and (start.stands_down or may_activate(self._context, start))
+        return is_sound and (start.stands_down or self._context.planner.could_activate(start))
 
     def _is_unfit(self, start: Start) -> bool:
         is_other = start.spec != self._release or start.reload is not None
@@ -237,18 +283,17 @@ class Standbys:
         else:
             self._rewrite(start, lambda each: replace(each, standby=True, stands_down=False, drain_s=None))
 
+    @property
+    def _suspects(self) -> list[str]:
+        return [*self._failed_on, *self._deployment.failed_on]
+
     def _launch(self, count: int) -> Reason | None:
         """Returns why it has started fewer."""
         spec, name, refusal = self._release, self._deployment.name, None
-        suspects = [
-            *self._failed_on,
-            *self._deployment.failed_on,
-            *self._context.starts.faulty.suspects(spec),
-        ]
         if self._cache.working_s < self._back_off.until_s:
             return self._back_off.reason
-        count = 0 if self._deployment.stale else min(count, STARTS_PER_PASS)
-        for avoid in [suspects, []] if suspects else [[]]:
+        count = 0 if self._deployment.stale else min(count, max(1, STARTS_PER_PASS // (spec.machines or 1)))
+        for avoid in [self._suspects, []] if self._suspects else [[]]:
             admitted, refusal = self._context.starts.admit(spec, count, name, avoid, standby=True)
             count -= len(admitted)
         return refusal and (self._back_off.reason or refusal)
