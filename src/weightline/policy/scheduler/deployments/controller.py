@@ -265,7 +265,7 @@ class Deployments:
     def _set(self, asked: Desired, command: SetDeployment | ChangeDeployment, named: tuple[str, ...]) -> None:
         cache, starts, name, spec = self._cache, self._context.starts, asked.name, asked.spec
         known = cache.state.deployments.get(name)
-        if known is None or known.spec != spec:
+        if known is None or known.spec != replace(spec, edition=known.spec.edition):
             spec = starts.resolve(spec)
             refuse_unused(cache.state, spec, known.spec.with_versions if known else ())
         if known:
