@@ -199,6 +199,8 @@ class Recovery:
             facts = facts.merged(Lasting(serials=serials, predecessors=catalog.predecessors))
             if not (catalog.state.versions or catalog.recovering):
                 facts = replace(facts, has_noted_all=True)
+        if replaced := frozenset(catalog.replica.barred) - self._lasting.replaced:
+            facts = replace(facts, replaced=replaced)
         if findings := dict(_findings_in(transitions, seen, catalog.recovering)):
             facts = facts.merged(Lasting(findings=findings))
         if self._compared != (load := (catalog.generation, catalog.loads)) and self._is_catalog_whole():

@@ -103,6 +103,12 @@ async def plan_restore(core: Core, path: Path, drill: bool, take_over: bool) -> 
     interim = frozenset({facts.cluster} - {cluster, ""})
     facts = replace(facts, cluster=cluster, claimants=facts.claimants | interim)
     facts = facts.merged(lists.get(cluster, Lasting()))
+    if facts.replaced.issuperset(names := sorted(each.name for each in core.replica.members)):
+        message = (
+            f"these folders are of controllers that were replaced ({', '.join(names)}), which machines "
+            "refuse; restore on their successors' folders, or take over in a new cluster"
+        )
+        raise WeightlineError(Code.CONFLICT, message)
     is_up_to_date = core.catalog.loaded and not (
         interim
         or core.catalog.state.deleted_deployments.awaits_facts

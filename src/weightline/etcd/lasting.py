@@ -178,6 +178,8 @@ class Lasting(Data):
     """Those of origin/neighbours.py whose loss would make a cluster that is at work seem to be gone."""
     lapsed: frozenset[str] = frozenset()
     """Revoked credentials whose certificates have expired. Only an older backup still has a record of one."""
+    replaced: frozenset[str] = frozenset()
+    """The controllers that have been, and that machines refuse for good."""
 
     @property
     def keys(self) -> set[tuple[str, str]]:
@@ -249,6 +251,7 @@ class Lasting(Data):
             claimants=self.claimants | newer.claimants,
             neighbours=_latest(self.neighbours, newer.neighbours),
             neighbours_facts=self.neighbours_facts | newer.neighbours_facts,
+            replaced=self.replaced | newer.replaced,
             seals=self.seals | newer.seals,
             sites=membership.merged(self.sites, newer.sites) if newer.sites else self.sites,
             rulings=rulings,
@@ -275,7 +278,7 @@ class Lasting(Data):
 
     def without_keys(self) -> "Lasting":
         """What a cluster with other authorities can inherit."""
-        return replace(self, cluster="", enrolled={}, serials={}, released=frozenset())
+        return replace(self, cluster="", enrolled={}, serials={}, released=frozenset(), replaced=frozenset())
 
 
 class Written(NamedTuple):

@@ -227,6 +227,11 @@ class ControllerConnection:
             self._mute += 1
             if self._mute >= MUTE_CONNECTIONS:
                 REFUSED.set()
+            if channel.peer.name in self.barred and self._active is None and not self._complaint:
+                self._complaint = (
+                    f"the controller {channel.peer.name} at {address} was replaced, and is refused"
+                )
+                log.warning("%s", self._complaint)
             superfluous = self._has_spare() and address != self._invited_to
             if (
                 superfluous

@@ -19,6 +19,7 @@ from weightline.install.initialise import initialise, member_at
 from weightline.install.replacement import add_replacement
 from weightline.install.rotation import prepare_step
 from weightline.net.pki.identity import Credentials
+from weightline.records.reasons import WeightlineError
 
 
 @pytest.mark.parametrize("steps", [("trust",), ("trust", "sign")])
@@ -95,6 +96,31 @@ def test_a_mistyped_successor_of_a_sole_controller_is_replaced_in_turn():
         real.run("catalog", "replace", "c1", real.host("c2"), "--dir", real.setup)
         urls = json.loads((real.setup / "cluster.json").read_text())["api"]
         assert [urlsplit(url).hostname for url in urls] == [real.host("c2"), real.host("c0")]
+
+
+def test_a_restore_is_refused_on_the_folder_of_a_replaced_controller():
+    with real_cluster(controllers=1) as real:
+        root, cluster_file = real.root, real.setup / "cluster.json"
+        real.run("catalog", "backup", root / "backup")
+        shutil.copytree(root / "c0", root / "copy", ignore=shutil.ignore_patterns("data", ".*"))
+        described = cluster_file.read_text()
+        real.run("catalog", "replace", "c0", real.host("c1"), "--dir", real.setup)
+        home = (real.setup / "c1").rename(root / "c1")
+        for secret in [*(root / "c0").glob("*.token"), root / "c0/tokens.toml"]:
+            shutil.copy(secret, home)
+        real.start("controller", "c1")
+        lists = (root / "origin").rglob
+        eventually(
+            lambda: any(b'"replaced":["c0"]' in path.read_bytes() for path in lists("*c1*") if path.is_file())
+        )
+        for name in ("c0", "c1"):
+            real.stop(name)
+        shutil.rmtree(root / "c0")
+        (root / "copy").rename(root / "c0")
+        cluster_file.write_text(described)
+        real.start("controller", "c0")
+        with pytest.raises(WeightlineError, match=r"were replaced \(c0\)"):
+            CatalogClient.from_file(cluster_file).restore(root / "backup")
 
 
 def test_a_controller_that_is_newer_than_the_backup_is_still_shut_out_once_it_is_replaced():
