@@ -73,3 +73,8 @@ def test_the_maps_of_the_source_name_only_what_exists() -> None:
         named = re.findall(r"`([\w/]+(?:\.py|\.c|/))`", prose(REPOSITORY / page))
         assert named
         assert not [name for name in named if not any(p.endswith("/" + name.rstrip("/")) for p in paths)]
+
+
+def test_a_takeover_hands_out_the_folder_of_each_store_that_init_makes() -> None:
+    page = (REPOSITORY / "docs/runbooks/take-over.md").read_text()
+    assert [store for store in ("origin", "mirror") if f"setup/{store}" not in page] == []

@@ -210,6 +210,7 @@ class Mirrors:
                 raise ValueError(
                     "write s3://, gs:// or az://BUCKET/PREFIX, or https://HOST:PORT, with no secret"
                 )
+            is_bucket("mirror", url)  # It refuses an unknown scheme.
             check_options("mirror", url, body.options)
         except (ValueError, WeightlineError) as error:
             raise WeightlineError(Code.BAD_REQUEST, str(error)) from None

@@ -76,8 +76,10 @@ class StoreRisks:
 async def _look_at(store: Origin) -> tuple[str, bool]:
     """Its device, and whether it is known to lack versioning. Azure's cannot be read with these rights."""
     scheme, _, place = store.bucket.access.url.partition("://")
+    device = ""
     with suppress(Gone, WeightlineError, TimeoutError):
         async with asyncio.timeout(ANSWER_S):
+            device = await store.device()
             bucket = replace(store.bucket.access, url=f"{scheme}://{place.partition('/')[0]}")
-            return await store.device(), scheme in ("s3", "gs") and not await keeps_versions(bucket)
-    return "", False
+            return device, scheme in ("s3", "gs") and not await keeps_versions(bucket)
+    return device, False

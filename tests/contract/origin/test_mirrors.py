@@ -14,6 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.origin.audits import rot
+from tests.support.origin.fake_bucket import fake_bucket, refusal
 from tests.support.origin.pauses import Pauses
 from tests.support.origin.stand_in import (
     StandInOrigin,
@@ -26,6 +27,7 @@ from tests.support.origin.stand_in import (
 )
 from tests.support.transfer.rig import until
 from weightline.common.config import OriginAccess
+from weightline.controller.store_risks import _look_at
 from weightline.lab.cuts.switch import CUT_INBOUND
 from weightline.net.network import HOST_NETWORK
 from weightline.origin import disk, mirroring, multipart
@@ -344,3 +346,12 @@ def test_no_later_part_gives_such_an_upload_its_hour_back_until_the_failed_one_i
     assert 40 < upload.ends_at < 60
     upload.write(again_at + 5, block)
     assert upload.ends_at > 3600
+
+
+async def test_a_buckets_device_is_known_without_the_right_to_read_its_versioning():
+    async def deny(request):
+        return refusal(403, "AccessDenied") if "versioning" in request.query else None
+
+    async with fake_bucket() as server:
+        server.fault, store = deny, Origin(OriginAccess(url="s3://origin", options=server.options))
+        assert await _look_at(store) == (await store.device(), False)

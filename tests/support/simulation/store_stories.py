@@ -21,17 +21,18 @@ from tests.support.simulation.purge_stories import _cluster, _purge, _save
 from tests.support.simulation.storage import MemoryStore
 from tests.support.simulation.world import play
 from weightline.common.chunks import digest_of, hash_chunks
-from weightline.controller.api import catalog, mirrors, versions
+from weightline.controller.api import caches, catalog, mirrors, versions
 from weightline.controller.leader import scrub, upkeep
 from weightline.controller.submitter import Submitter
 from weightline.origin import layout
 from weightline.records.catalog import AWAITING_FACTS
-from weightline.records.commands import CreateStarts, HearRulings, SetTeam
+from weightline.records.commands import CreateStarts, HearRulings, SetDeployment, SetTeam
+from weightline.records.deployments import RollLimits
 from weightline.records.mirrors import MirrorBody
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.replicas import RecoverQuery
 from weightline.records.starts import StartSpec
-from weightline.records.views import FileView, VersionBody
+from weightline.records.views import FileView, SharedCacheBody, VersionBody
 
 Story = Callable[[WithMirror, SimulatedSite], Awaitable[None]]
 STORIES: dict[str, Story] = {}
@@ -539,3 +540,20 @@ async def a_restore_finishes_no_import_of_a_retired_version(world: WithMirror, a
     await late.call(lambda api: api.core.origin.note_saved("m:1", api.core.catalog.cluster))
     await _restore_on_new_hosts(late, backup)
     assert late.state.versions["m:1"].retired
+
+
+@story
+async def a_mirrors_unknown_scheme_is_a_bad_request(world: WithMirror, a: SimulatedSite) -> None:
+    with pytest.raises(WeightlineError) as refusal:
+        await a.call(lambda api: mirrors.add_mirror(api, "spare", MirrorBody("file:///srv/spare"), None))
+    assert refusal.value.reason.code is Code.BAD_REQUEST and "origin" not in str(refusal.value)
+
+
+@story
+async def a_cache_that_another_site_saved_can_be_shared(world: WithMirror, a: SimulatedSite) -> None:
+    b = await world.fleet.add("b", REGION, machines=0)
+    await asyncio.sleep(5)
+    for name in ("m:1", "cache:1"):
+        await _save(world, a, name)
+    await b.submit(SetDeployment("chat", StartSpec("m:1", 1), 0, RollLimits()))
+    await b.call(lambda api: caches.share_cache(api, "chat", SharedCacheBody("cache:1", "m:1"), None))

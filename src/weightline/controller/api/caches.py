@@ -34,6 +34,7 @@ async def share_cache(api: Api, name: str, body: SharedCacheBody, key: str | Non
     """Have later replicas begin with a version's files as their cache. It begins no roll."""
     await api.catch_up()
     require_format(api.core.catalog.format, SHARED_CACHES_LEVEL, "shared caches")
+    await api.core.names.make_known([body.version])
     cache = SharedCache(
         body.version, (await api.whole_version(body.version)).digest, body.made_for, body.runtime
     )
