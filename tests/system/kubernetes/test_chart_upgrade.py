@@ -13,9 +13,12 @@ from tests.support.clusters.releases import build
 from tests.support.kubernetes.installed_chart import CHART, Installation, empty_cluster
 from tests.support.kubernetes.kubelet import BUILT_ARCHIVE, CHART_IMAGE, NODE, image_of
 from tests.support.kubernetes.pod_steps import (
+    crash,
     kill,
+    rot,
     run_pod,
     seen_by,
+    watch_for_wrong_bytes,
 )
 
 pytestmark = [
@@ -73,4 +76,21 @@ def test_a_plain_rollback_to_the_last_release_leaves_pods_able_to_restart_and_to
         assert site.node.processes("older") == running
         for name in hashes:
             restart_and_check(site, name, hashes[name])
+        delete_every_pod(site)
+
+
+def test_a_pod_that_the_last_release_mounted_keeps_its_pin_and_is_guarded_after_an_upgrade(
+    tmp_path: Path,
+) -> None:
+    with installed(tmp_path) as site:
+        hashes = {name: run_pod(site, name) for name in ("steady", "rotten")}
+        running, pins = site.node.processes("steady"), site.pins("ok/steady:1")
+        change_chart(site, *UPGRADE)
+        assert (site.node.processes("steady"), site.pins("ok/steady:1")) == (running, pins)
+        rot(site, "rotten")
+        crash(site, "rotten")
+        eventually(
+            lambda: watch_for_wrong_bytes(site, "rotten", hashes["rotten"]) and not site.pins("ok/rotten:1")
+        )
+        restart_and_check(site, "steady", hashes["steady"])
         delete_every_pod(site)
