@@ -12,7 +12,6 @@ from tests.support.simulation.names import GUEST, REGIONS, SharedNames
 from tests.support.simulation.world import play
 from weightline.controller import purging
 from weightline.controller.api import retention, versions
-from weightline.controller.api.paging import PageQuery
 from weightline.origin import layout
 from weightline.records import commands
 from weightline.records.deployments import RollLimits
@@ -136,7 +135,7 @@ class Stream(SharedNames):
     async def _set_again_if_told(self) -> None:
         """A site may set a rule before it has heard of a restore elsewhere."""
         site = self.fleet.sites["a"]
-        rules = await site.call(lambda api: retention.list_retention(api, PageQuery()))
+        rules = await site.call(lambda api: retention.list_retention(api, retention.RuleQuery()))
         is_told = any("set the rule again" in why for rule in rules.items for why in rule.spared.values())
         if is_told and self.may_be_told:
             await self.set_rule(site, 2)
