@@ -163,13 +163,8 @@ class Backups:
         catalog, now = self._catalog, int(self._core.now())
         if (catalog.cluster, catalog.generation) != (cluster, self._series[0]):
             return
-        label = Label(cluster, *self._series, catalog.revision, now, backups.id_of(secret))
-        if catalog.format >= OWN_BACKUPS_LEVEL:
-            there = {each.stamp for each in backups.whole_among(found)}.union(self._entered[-REMEMBERED:])
-            stamps = *(each for each in self._entered if each in there), label.stamp
-            await self._core.submit(RecordStores((OwnBackups(stamps=stamps),)))
 
-        async def write(store: Origin) -> None:
+        async def write(store: Origin, label: Label) -> None:
             await backups.delete(store.bucket, self._unfinished(found[store], self._wanted(found, secret)))
             # Compaction waits for as long as it is open.
             async with aclosing(await operations.back_up(catalog)) as blocks:
@@ -177,8 +172,14 @@ class Backups:
                     await backups.write(store.bucket, secret, label, blocks)
 
         failures = []
-        for store in found:
-            if not (failure := await outcome_of(store, write(store))):
+        # Each try reads the catalog anew, so it has a label of its own, or their parts would be mixed.
+        for taken_at, store in enumerate(found, now):
+            label = Label(cluster, *self._series, catalog.revision, taken_at, backups.id_of(secret))
+            if catalog.format >= OWN_BACKUPS_LEVEL:
+                there = {each.stamp for each in backups.whole_among(found)}.union(self._entered[-REMEMBERED:])
+                stamps = *(each for each in self._entered if each in there), label.stamp
+                await self._core.submit(RecordStores((OwnBackups(stamps=stamps),)))
+            if not (failure := await outcome_of(store, write(store, label))):
                 return
             failures.append(failure)
         raise failures[0]

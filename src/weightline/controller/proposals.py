@@ -145,8 +145,9 @@ class Proposals:
         for site, some in asked.items():
             for proposal in some:
                 sites_of[proposal.name].add(site)
-        if turn.rule and any(awaited(turn.sites, each) <= {*turn.answers, *older} for each in proposals):
-            await self._hear_absent(turn, turn.rule)
+        is_last = any(awaited(turn.sites, each) <= {*turn.answers, *older} for each in proposals)
+        if turn.rule and is_last and await self._hear_absent(turn, turn.rule, proposals):
+            return  # The rule chose these without that news, so it has to look again.
         await asyncio.gather(*(self._count(turn, each, sites_of[each.name], older) for each in proposals))
         await self._release(proposals)
 
@@ -158,15 +159,31 @@ class Proposals:
             missing.update(filter(self._sites.is_reachable, others))
         return missing.intersection(turn.among)
 
-    async def _hear_absent(self, turn: _Turn, rule: Retention) -> None:
-        """A site may have changed the rule since it consented, and told only the origin."""
+    async def _hear_absent(self, turn: _Turn, rule: Retention, proposals: list[Proposal]) -> bool:
+        """A site may have changed the rule or retired a tag since it consented, and told only the origin.
+
+        It may also have had its consent back, which this site's old disk does not know.
+        Says whether there was news of the name's tags.
+        """
+        state, me, has_news = self._state, self._sites.me, False
         absent = {seat_of(turn.sites[n]) for n in nearest_trusted(self._sites) if n in turn.sites}
         absent -= {seat_of(turn.sites[n]) for n in turn.sites if n in turn.answers or n in turn.among}
-        if absent:
-            present = (each.clusters for n, each in turn.answers.items() if not turn.sites[n].guest)
-            for each in (await self._core.recovery.lists_at_origin(but=set[str]().union(*present))).values():
-                if (site := own_site(each.sites)) and seat_of(site) in absent and not site.removed:
-                    await self._core.survey.record([*filter(None, [each.retention.get(rule.name)])])
+        if not (absent and me):
+            return False
+        present = (each.clusters for n, each in turn.answers.items() if not turn.sites[n].guest)
+        for each in (await self._core.recovery.lists_at_origin(but=set[str]().union(*present))).values():
+            if not (site := own_site(each.sites)) or seat_of(site) not in absent or site.removed:
+                continue
+            await self._core.survey.record([*filter(None, [each.retention.get(rule.name)])])
+            given = ((p, p.consent_for(seat_of(me))) for p in proposals)
+            returned = [p for p, consent in given if consent.merged(each.consents.get(consent.name)).ended]
+            await self.end(returned, f"site {site.name} has had its consent back")
+            theirs = (r for n, r in each.rulings_among(state.sites).items() if n.startswith(f"{rule.name}:"))
+            news = tuple(r for r in theirs if r.merged(own := state.rulings.get(r.name)) != own)
+            for first in range(0, len(news), MOST_RULINGS):
+                await self._core.submit(HearRulings(news[first : first + MOST_RULINGS]))
+                has_news = True
+        return has_news
 
     async def _count(self, turn: _Turn, proposal: Proposal, asked: set[str], older: set[str]) -> None:
         name, motion = proposal.name, self._sites.home.rng.randbytes(12).hex()

@@ -1,6 +1,5 @@
 """A controller whose API is HTTPS, as on every real cluster."""
 
-import socket
 import subprocess
 import sys
 import threading
@@ -13,15 +12,18 @@ from weightline.client import Client, ClusterFile, WeightlineError
 from weightline.common import config
 from weightline.etcd.supervisor.replica import allow_bootstrap
 from weightline.install.cluster import Installation
+from weightline.lab.addresses import hold
 
 
 @pytest.fixture(scope="module")
-def cluster_file(tmp_path_factory):
+def ports():
+    with ExitStack() as claims:
+        yield [claims.enter_context(hold("127.0.0.1:0")).getsockname()[1] for _ in range(5)]
+
+
+@pytest.fixture(scope="module")
+def cluster_file(tmp_path_factory, ports):
     folder = tmp_path_factory.mktemp("https")
-    with ExitStack() as probes:
-        ports = [
-            probes.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(5)
-        ]
     api, address, client, peer, origin = (f"127.0.0.1:{port}" for port in ports)
     member = config.MemberConfig(
         name="c0", api=f"https://{api}", address=address, etcd_client=client, etcd_peer=peer

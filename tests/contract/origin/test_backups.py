@@ -126,6 +126,26 @@ async def test_a_store_that_takes_none_holds_up_no_other_is_named_and_gets_them_
         assert site.backups.notices() == []
 
 
+async def test_a_try_that_broke_off_leaves_no_part_in_the_backup_of_the_next_store(site):
+    tries, put = iter(b"12"), site.bucket.put
+
+    async def blocks():
+        for block in [bytes([next(tries)]) * 10] * 2:
+            yield block
+
+    async def put_only_first_parts(key, *rest):
+        if key.endswith(".last"):
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, "the disk is full")
+        await put(key, *rest)
+
+    site.blocks = blocks
+    async with site.mirror("a"):
+        with patch.object(site.bucket, "put", put_only_first_parts):
+            (name,) = await site.pass_hours(1)
+        await site.backups.look()
+        assert await site.read(name) == b"2" * 20
+
+
 async def test_a_mirror_that_hangs_holds_up_no_backup(site):
     async def hang(*_):
         await asyncio.Future()

@@ -403,6 +403,41 @@ async def a_rule_that_a_site_has_withdrawn_since_its_consent_takes_nothing(w: Ab
 
 
 @story
+async def a_tag_that_a_site_has_retired_since_its_consent_displaces_none(w: Absences) -> None:
+    old, new = await _two_tags(w)
+    await w.away(w.d)
+    await w.retain(w.a, 1)
+    await asyncio.sleep(QUIET_S)
+    w.fleet.cut("e", origin=False)
+    await asyncio.sleep(QUIET_S)
+    await w.e.call(lambda api: versions.retire_version(api, new, versions.ForceQuery(True), None))
+    await w.away(w.e, keeps_origin=True)
+    await asyncio.sleep(2 * QUIET_S)
+    await w.deploy(w.c, old)
+
+
+@story
+async def an_askers_old_disk_revives_no_consent_that_was_given_back(w: Absences) -> None:
+    old, _ = await _two_tags(w)
+    await w.away(w.d)
+    await w.retain(w.a, 1)
+    await asyncio.sleep(QUIET_S)
+    catalog = w.a.disks.snapshot()
+    lists = {path: path.read_bytes() for path in w.a.folder.glob("*/lasting.json")}
+    await w.deploy(w.e, old)
+    await asyncio.sleep(QUIET_S)
+    w.a.kill()
+    await w.away(w.e, keeps_origin=True)
+    w.a.disks.begin_with(catalog)
+    for path, content in lists.items():
+        path.write_bytes(content)
+    for controller in w.a.controllers:
+        controller.boot()
+    await asyncio.sleep(4 * QUIET_S)
+    assert w.has_files(old), "a rule takes what a site serves"
+
+
+@story
 async def a_rule_spares_what_an_absent_site_has_used_lately(w: Absences) -> None:
     used, unused = await _two_tags(w)
     await w.publish_one()

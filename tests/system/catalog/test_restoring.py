@@ -89,6 +89,8 @@ def test_a_release_that_was_replaced_or_deleted_since_the_backup_is_not_started_
             client.scale(name, version, 1, gpus=0, drain_s=0)
         client.delete_deployment("deleted")
         eventually(lambda: listed_at_origin(real, '"digest":""'))
+        for name, version in (("rolled", "m:2"), ("rolled-back", "m:1"), ("same", "m:1")):
+            real.run("scale", name, "--version", version, "--wait")
         real.stop("m0")
         real.join("m1")
         real.await_ready("m1")
