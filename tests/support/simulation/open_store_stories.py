@@ -305,7 +305,8 @@ async def a_mirror_is_filled_over_a_slow_link(world: WithMirror, a: SimulatedSit
 async def many_files_are_proved_although_the_origin_often_fails(world: WithMirror, a: SimulatedSite) -> None:
     """A machine with a last copy is forgotten only after such a proof."""
     await _publish(a, "m:1", *(world._upload(f"w{n}", b"%d" % n) for n in range(400)))
-    files = (await a.call(lambda api: api.whole_version("m:1"))).manifest.files
+    files = a.state.versions["m:1"].manifest.files
+    assert len(files) == 400
     evidence, travel = Evidence(a.leader.core.stores), world.store._travel
 
     async def fail_at_times() -> None:
