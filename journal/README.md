@@ -54,6 +54,9 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [deployments-identity-and-wishes](deployments-identity-and-wishes.md) | A deployment's identity, and copying it from its machines after a restore | |
 | [sparing-a-replica](sparing-a-replica.md) | Keeping the base model up beside an adapter that ends servers | |
 | [stale-evidence](stale-evidence.md) | How long evidence of other copies counts | |
+| [no-eviction-on-a-look](no-eviction-on-a-look.md) | Why no eviction rests on a look at a store | |
+| [restart-editions](restart-editions.md) | A restart as a roll to a new edition, and what guards a roll with no way back | |
+| [standbys-as-replicas](standbys-as-replicas.md) | Standbys that go through the replicas' placer, and move when they crowd | |
 
 ## Transfers
 
@@ -81,6 +84,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [fresh-pages](fresh-pages.md) | Huge pages in place of reused ones, and freeing a victim beside the fetch | |
 | [relay](relay.md) | Forwarding from memory, and the limit on cores | By native-runs, but for the limit |
 | [fast-tls](fast-tls.md) | A native loop for TLS | By peer-frames and relay |
+| [bounds-of-the-origin](bounds-of-the-origin.md) | Connections, buffers and hung disks at Weightline's own origin | |
+| [one-reader-of-the-stores](one-reader-of-the-stores.md) | Tracing wrong bytes to a store, and telling a lost history's backups | |
 
 ## The agent
 
@@ -109,6 +114,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [no-lock-outlasts-its-holders](no-lock-outlasts-its-holders.md) | Why the deaths of both page lockers stay a limit | |
 | [caches-stay-shared](caches-stay-shared.md) | Which caches servers share, and why overlays were taken back | |
 | [proving-what-vllm-loads](proving-what-vllm-loads.md) | Checking a reload or an adapter inside vLLM | |
+| [writes-are-no-reads](writes-are-no-reads.md) | Why a fetch's writes are no read of the disk | |
+| [only-settings-give](only-settings-give.md) | Only a runtime's settings give a folder or the right to write | |
 
 ## Kubernetes
 
@@ -146,9 +153,12 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [name-look-ups](name-look-ups.md) | Slow name servers | |
 | [bounded-steps](bounded-steps.md) | Keeping one step from unseating every leader | |
 | [revocations-that-last](revocations-that-last.md) | Revocations that rest on no clock, and outlast a restore | |
-| [absent-sites](absent-sites.md) | How an absent site blocks only the versions that it has | |
+| [absent-sites](absent-sites.md) | How an absent site blocks only the versions that it has | By standing-consents |
 | [what-no-restore-can-know](what-no-restore-can-know.md) | Four limits, and why no design removes them | |
 | [regular-backups](regular-backups.md) | Where the leader's hourly backups lie, and which ones stay | |
+| [standing-consents](standing-consents.md) | Consents that stand, in place of usage markers | |
+| [voted-promotions](voted-promotions.md) | Why a promotion's vote stands until the bidder's catalog has decided | |
+| [roll-of-clusters](roll-of-clusters.md) | Telling that a store has lost another cluster's records | |
 
 ## The API, clients and publishing
 
@@ -179,6 +189,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [publishing-among-many-sites](publishing-among-many-sites.md) | Short looks at the origin, and shared writes of the register | |
 | [fleet-in-a-file](fleet-in-a-file.md) | `apply` as a client, files that are cut short, its times, and restarts that make no release | |
 | [provenance-and-signatures](provenance-and-signatures.md) | Where a version's source is kept, and hashing the bytes for a signature | |
+| [apply-plans-its-purges](apply-plans-its-purges.md) | How `apply` finds the purges that a file causes | |
 
 ## Testing
 
@@ -225,8 +236,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 
 | Entry | Bug |
 |---|---|
+| [absent_machine_cannot_renew_through_join](bugs/absent_machine_cannot_renew_through_join.md) | A machine that was off could not renew its certificate through `--join` |
+| [accept_loss_cordons_machines_again](bugs/accept_loss_cordons_machines_again.md) | `accept-loss` cordoned machines again if a controller had been down during their uncordon |
 | [accept_loss_of_all_disks_forgets_retirements](bugs/accept_loss_of_all_disks_forgets_retirements.md) | Accepting the loss of every disk forgot retirements and revocations |
 | [accept_of_one_shard_waives_the_others](bugs/accept_of_one_shard_waives_the_others.md) | Accepting one missing shard waived the others |
+| [activating_many_standbys_unseats_the_leader](bugs/activating_many_standbys_unseats_the_leader.md) | Activating thousands of standbys unseated the leader |
+| [activations_pass_a_reservation](bugs/activations_pass_a_reservation.md) | Several activations took GPUs that were reserved |
 | [adapter_change_waits_for_a_loading_replica](bugs/adapter_change_waits_for_a_loading_replica.md) | A change of an adapter waited for a replica that was loading |
 | [adapter_ends_every_replica_twice](bugs/adapter_ends_every_replica_twice.md) | An adapter ended every replica twice before one was spared |
 | [adapter_leaks_into_base_requests](bugs/adapter_leaks_into_base_requests.md) | An adapter of the embeddings changed the base model's answers |
@@ -236,15 +251,19 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [address_change_strands_a_deployment](bugs/address_change_strands_a_deployment.md) | A machine that lost its address kept getting replicas |
 | [adopted_deployment_takes_its_canary](bugs/adopted_deployment_takes_its_canary.md) | A deployment that the backup lacked took its canary's release |
 | [adopted_pod_passes_for_sound_on_the_old_disk](bugs/adopted_pod_passes_for_sound_on_the_old_disk.md) | After a disk swap, a Pod on the old disk was adopted as sound |
+| [adopted_ring_reads_an_unverified_attachment](bugs/adopted_ring_reads_an_unverified_attachment.md) | A server of 0.9.0 read rot in an adapter through its io_uring |
 | [adopted_server_answers_from_rot](bugs/adopted_server_answers_from_rot.md) | An adopted server answered from rot |
 | [adoption_takes_back_a_deleted_pods_gpus](bugs/adoption_takes_back_a_deleted_pods_gpus.md) | A force-deleted Pod's start counted its GPUs again once it was adopted |
 | [advised_repair_of_a_version_in_memory_fails](bugs/advised_repair_of_a_version_in_memory_fails.md) | The advised repair of a version in memory failed |
 | [agent_cut_off_in_a_rotation_stays_locked_out](bugs/agent_cut_off_in_a_rotation_stays_locked_out.md) | An agent that was cut off during a rotation stayed locked out |
+| [agent_deletes_a_folder_called_incoming](bugs/agent_deletes_a_folder_called_incoming.md) | An agent deleted another program's folder in its `cache_dir` |
 | [agent_kills_a_contained_agents_servers](bugs/agent_kills_a_contained_agents_servers.md) | An agent killed the servers of a contained agent whose store has the same path |
 | [agent_restart_after_a_swap_breaks_the_budget](bugs/agent_restart_after_a_swap_breaks_the_budget.md) | After a disk swap, an agent's restart got sound Pods deleted against their budget |
 | [agent_restart_forgets_damage](bugs/agent_restart_forgets_damage.md) | A Pod stayed on a damaged copy |
+| [agent_without_home_shows_its_users_keys](bugs/agent_without_home_shows_its_users_keys.md) | An agent with no `HOME` guarded no dot files |
 | [allowance_change_lifts_refused_gates](bugs/allowance_change_lifts_refused_gates.md) | An unrelated change lifted refused Pods' gates |
 | [alternating_proofs_never_end](bugs/alternating_proofs_never_end.md) | Two proofs that kept breaking off undid each other |
+| [another_daemon_frees_an_orphans_gpus](bugs/another_daemon_frees_an_orphans_gpus.md) | Another daemon could free the GPUs of a container whose keeper had gone |
 | [any_client_can_call_a_hook](bugs/any_client_can_call_a_hook.md) | Any client of a server's port could call its `http` hooks |
 | [any_purge_deletes_another_sites_repaired_version](bugs/any_purge_deletes_another_sites_repaired_version.md) | Any purge deleted the files of another site's repaired version |
 | [anywhere_burst_is_refused_beside_idle_sites](bugs/anywhere_burst_is_refused_beside_idle_sites.md) | A burst with `anywhere` was refused while other sites were idle |
@@ -255,12 +274,22 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [anywhere_key_conflicts_once_named](bugs/anywhere_key_conflicts_once_named.md) | A retry with `anywhere` got 409 once the cluster had a name |
 | [anywhere_read_goes_back](bugs/anywhere_read_goes_back.md) | A start of `anywhere` read as `running` after its stop was acknowledged |
 | [anywhere_says_too_large_during_a_cut](bugs/anywhere_says_too_large_during_a_cut.md) | `anywhere` said `model_too_large` of a version that fits a site that was cut off |
+| [apply_after_a_restore_sets_nothing](bugs/apply_after_a_restore_sets_nothing.md) | `apply` left a restored deployment with no replica, and `--wait` never returned |
+| [apply_after_a_restore_stops_running_replicas](bugs/apply_after_a_restore_stops_running_replicas.md) | `apply` after a restore set a running deployment's count to 0 |
+| [apply_denies_a_change_that_it_made](bugs/apply_denies_a_change_that_it_made.md) | `apply` counted a write with no reply as not made |
+| [apply_forgets_the_gpus_that_were_set](bugs/apply_forgets_the_gpus_that_were_set.md) | `export` and `apply` dropped a `gpus` that equalled the version's default |
+| [apply_lets_a_former_rule_purge](bugs/apply_lets_a_former_rule_purge.md) | `apply` let a rule that the file had dropped or widened purge a version |
+| [apply_purges_a_version_that_it_moves](bugs/apply_purges_a_version_that_it_moves.md) | A rule purged a version while `apply` moved it |
+| [apply_refuses_to_revert_a_canary](bugs/apply_refuses_to_revert_a_canary.md) | `apply` refused the revert of a bad canary |
+| [apply_restarts_servers_that_should_reload](bugs/apply_restarts_servers_that_should_reload.md) | `apply` ignored `reload` if `gpus` was the default of one of two versions |
+| [apply_wait_succeeds_with_a_failed_adapter](bugs/apply_wait_succeeds_with_a_failed_adapter.md) | `apply --wait` judged by views from before its writes |
 | [archived_file_counts_as_present](bugs/archived_file_counts_as_present.md) | An archived or denied object counted as present |
 | [archived_source_is_called_changed](bugs/archived_source_is_called_changed.md) | An archived object in a source was said to have changed |
 | [attach_after_an_upgrade_kills_the_server](bugs/attach_after_an_upgrade_kills_the_server.md) | An attachment killed a server whose agent's old installation was gone |
 | [attach_calls_a_queued_start_ended](bugs/attach_calls_a_queued_start_ended.md) | `attach` said that a start had ended, while it was queued for another site |
 | [attach_gets_the_old_model_dir](bugs/attach_gets_the_old_model_dir.md) | A hook that waited behind a reload got the old `model_dir` |
 | [attach_wait_never_ends_on_a_failing_deployment](bugs/attach_wait_never_ends_on_a_failing_deployment.md) | `attach --wait` never ended on a deployment whose servers kept failing |
+| [attach_wait_succeeds_for_anothers_version](bugs/attach_wait_succeeds_for_anothers_version.md) | `attach --wait` succeeded for another's version, or for none |
 | [attached_adapter_is_not_applied](bugs/attached_adapter_is_not_applied.md) | An adapter was `attached` and had no effect |
 | [attachment_comes_from_a_replaced_disk](bugs/attachment_comes_from_a_replaced_disk.md) | An attachment was verified on a new disk and mounted from the old |
 | [attachments_break_a_machines_orders](bugs/attachments_break_a_machines_orders.md) | Attachments within all limits left a machine without orders |
@@ -271,6 +300,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [autoscalers_take_each_others_demand](bugs/autoscalers_take_each_others_demand.md) | The example autoscalers erased each other's demand |
 | [azure_upload_fails_on_one_lost_reply](bugs/azure_upload_fails_on_one_lost_reply.md) | One lost reply failed an upload to Azure |
 | [backing_takes_a_crashed_replicas_room](bugs/backing_takes_a_crashed_replicas_room.md) | After one crash, a deployment stayed down because a version in memory had taken its copy's room |
+| [backlog_stops_retain_while_a_site_is_away](bugs/backlog_stops_retain_while_a_site_is_away.md) | With hundreds of older tags, a rule purged nothing while a site was away |
+| [backup_is_spliced_from_two_tries](bugs/backup_is_spliced_from_two_tries.md) | A backup was spliced from two tries |
 | [backup_replaces_other_files](bugs/backup_replaces_other_files.md) | A backup replaced devices and links, and hung on a pipe |
 | [backups_declare_dead_lets_a_purge_through](bugs/backups_declare_dead_lets_a_purge_through.md) | A purge deleted a serving version on a `declare-dead` that only the backup remembered |
 | [backups_fields_win_over_a_late_machines](bugs/backups_fields_win_over_a_late_machines.md) | The backup's fields won over those of a machine that reported late |
@@ -278,14 +309,20 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [bad_cache_outlives_rollback](bugs/bad_cache_outlives_rollback.md) | A bad cache outlived its rollback |
 | [bad_group_sets_a_sound_machine_aside](bugs/bad_group_sets_a_sound_machine_aside.md) | A program that cannot run as a group got a sound machine set aside |
 | [bad_model_sets_a_good_gpu_aside](bugs/bad_model_sets_a_good_gpu_aside.md) | A bad model got a good GPU set aside |
+| [bad_release_at_zero_ends_the_standbys](bugs/bad_release_at_zero_ends_the_standbys.md) | At 0 replicas, a bad release ended the standbys |
 | [bad_release_becomes_the_last_good](bugs/bad_release_becomes_the_last_good.md) | A rollback could end on a release that was bad too |
 | [bad_release_blames_a_sound_adapter](bugs/bad_release_blames_a_sound_adapter.md) | A crashing release was rolled out, since a sound adapter took the blame |
 | [bad_release_loses_a_rolls_room](bugs/bad_release_loses_a_rolls_room.md) | A roll lost its room when its first new server failed |
 | [bad_release_returns_from_its_trial](bugs/bad_release_returns_from_its_trial.md) | A halted bad release came back after a moment of silence, a cordon or a count of 0 |
 | [bad_sector_at_origin_is_never_flagged](bugs/bad_sector_at_origin_is_never_flagged.md) | A bad sector at the own origin looked like an outage |
+| [base_and_delta_go_with_no_check_for_rot](bugs/base_and_delta_go_with_no_check_for_rot.md) | A base and a delta that were a version's last copy went with no check for rot |
 | [black_hole_is_blamed_on_sound_peers](bugs/black_hole_is_blamed_on_sound_peers.md) | `status` named the sound machines when one link dropped large packets |
 | [blocked_log_freezes_the_controllers](bugs/blocked_log_freezes_the_controllers.md) | A log that nobody read froze the controllers |
 | [boot_trim_deletes_cache_in_use](bugs/boot_trim_deletes_cache_in_use.md) | The trim at start-up deleted a cache in use |
+| [bridge_keeps_the_old_tokens_replicas](bugs/bridge_keeps_the_old_tokens_replicas.md) | A stream kept the token with which it began |
+| [bridge_leaves_a_new_deployment_at_zero](bugs/bridge_leaves_a_new_deployment_at_zero.md) | The bridge left a new deployment at zero for good, below its `min` |
+| [bridge_lists_a_replica_before_its_adapter](bugs/bridge_lists_a_replica_before_its_adapter.md) | The bridge sent an adapter's requests to a replica that lacked it |
+| [bridge_lowers_the_count_after_a_restore](bugs/bridge_lowers_the_count_after_a_restore.md) | Raising the backup's count stopped running replicas |
 | [broken_deployment_starves_an_equal](bugs/broken_deployment_starves_an_equal.md) | A deployment that never started kept idle GPUs from an equal |
 | [broken_group_does_not_preempt](bugs/broken_group_does_not_preempt.md) | A group that lost a machine stayed down beside preemptible work |
 | [broken_groups_hold_each_others_gpus](bugs/broken_groups_hold_each_others_gpus.md) | Two broken groups each kept the machine that the other's replacement needed |
@@ -297,11 +334,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [budget_broken_while_a_successor_loads_elsewhere](bugs/budget_broken_while_a_successor_loads_elsewhere.md) | Budgets were broken without need or without use, and were not broken for Pods that had crashed |
 | [budget_keeps_pods_on_a_damaged_part](bugs/budget_keeps_pods_on_a_damaged_part.md) | Pods kept serving on a damaged part |
 | [budget_keeps_pods_on_rot_of_a_retired_version](bugs/budget_keeps_pods_on_rot_of_a_retired_version.md) | A budget kept Pods on wrong bytes if their version was retired |
+| [bursts_flatter_the_product](bugs/bursts_flatter_the_product.md) | The benchmark of bursts hid most of a wait |
 | [busy_disk_starves_verify](bugs/busy_disk_starves_verify.md) | Starts could hold up `verify` and a holder's vouching without end |
+| [busy_holder_fails_starts_of_lost_versions](bugs/busy_holder_fails_starts_of_lost_versions.md) | Starts failed with `origin_changed` while a healthy holder was feeding them |
 | [cache_changes_its_owner](bugs/cache_changes_its_owner.md) | A server that gave up root could not write to its own cache |
 | [cache_for_a_runtime_without_one](bugs/cache_for_a_runtime_without_one.md) | `--with cache=` was accepted where no server would see it |
 | [cache_hides_a_mounted_disk](bugs/cache_hides_a_mounted_disk.md) | A server read the files beneath a disk that was mounted in a cache |
 | [cache_keeps_a_replaced_file](bugs/cache_keeps_a_replaced_file.md) | A server read a mix of old and new files from a cache |
+| [cache_of_another_site_is_called_unknown](bugs/cache_of_another_site_is_called_unknown.md) | A cache that another site had saved was called unknown |
 | [calls_without_a_body_ignore_one](bugs/calls_without_a_body_ignore_one.md) | Calls that take no body accepted any |
 | [canary_grows_into_a_reservation](bugs/canary_grows_into_a_reservation.md) | A deployment with a canary grew into another's reservation |
 | [canary_is_charged_for_every_new_replica](bugs/canary_is_charged_for_every_new_replica.md) | Beside a wide canary, replicas that fit the quota were refused |
@@ -314,7 +354,6 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [changes_has_no_detail_of_a_release](bugs/changes_has_no_detail_of_a_release.md) | `changes` had no detail for a new runtime, a new param or a rollback |
 | [changes_leave_out_writes](bugs/changes_leave_out_writes.md) | `changes` left out a repair, and hid from a team an attachment to its replica |
 | [chart_drops_a_controller_that_is_down](bugs/chart_drops_a_controller_that_is_down.md) | The chart dropped a controller that was down |
-| [bursts_flatter_the_product](bugs/bursts_flatter_the_product.md) | The benchmark of bursts hid most of a wait |
 | [check_gets_symbolic_links](bugs/check_gets_symbolic_links.md) | `--check` got symbolic links |
 | [checker_probes](bugs/checker_probes.md) | The fault suite's checker excused more than the promises do |
 | [chmod_hides_an_unfinished_rsync](bugs/chmod_hides_an_unfinished_rsync.md) | After a `chmod`, an unfinished rsync was saved as a mix of two checkpoints |
@@ -347,9 +386,16 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [console_misses_progress_in_other_sites](bugs/console_misses_progress_in_other_sites.md) | The console left out the progress of replicas in other sites |
 | [console_raises_false_alarms](bugs/console_raises_false_alarms.md) | The console raised false alarms, and missed a true one |
 | [console_says_too_little_in_small_ways](bugs/console_says_too_little_in_small_ways.md) | The console confused in seven small ways |
+| [container_and_server_get_one_of_unlike_cards](bugs/container_and_server_get_one_of_unlike_cards.md) | A container and a plain server got the same card |
+| [container_gets_the_socket_with_its_folder](bugs/container_gets_the_socket_with_its_folder.md) | A container got its daemon's socket with the folder around it |
+| [container_is_told_a_gpu_that_it_lacks](bugs/container_is_told_a_gpu_that_it_lacks.md) | `{gpu_devices}` told a container a GPU that it did not have |
 | [container_outlives_killed_keeper](bugs/container_outlives_killed_keeper.md) | A container outlived its pin |
+| [container_path_in_a_home_fails_every_start](bugs/container_path_in_a_home_fails_every_start.md) | A `docker run` that named a path under the container's `/root` failed every start |
 | [container_relies_on_a_slow_check](bugs/container_relies_on_a_slow_check.md) | A container that relied on a slow check got no check of its own |
 | [container_restarts_unchecked](bugs/container_restarts_unchecked.md) | A Pod's container started on a copy that had not been checked since its mount |
+| [container_that_is_starting_outlives_its_start](bugs/container_that_is_starting_outlives_its_start.md) | A container that was still starting outlived its start |
+| [container_with_ipc_host_changes_a_copy_in_memory](bugs/container_with_ipc_host_changes_a_copy_in_memory.md) | A container with `--ipc=host` changed a copy in memory |
+| [containers_share_one_scratch_folder](bugs/containers_share_one_scratch_folder.md) | All containers shared one scratch folder |
 | [controller_cannot_start_on_a_full_disk](bugs/controller_cannot_start_on_a_full_disk.md) | A controller could not start on a full disk |
 | [controller_lost_in_a_rotation_cannot_be_replaced](bugs/controller_lost_in_a_rotation_cannot_be_replaced.md) | A controller that was lost between two steps of a rotation could not be replaced |
 | [controller_takes_the_origins_place](bugs/controller_takes_the_origins_place.md) | A new controller could be given the origin's address or name |
@@ -362,6 +408,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [cordon_calls_off_a_spot_drain](bugs/cordon_calls_off_a_spot_drain.md) | `cordon` called off a spot machine's drain |
 | [cordon_keeps_the_nodes_own_pod_off](bugs/cordon_keeps_the_nodes_own_pod_off.md) | A cordon kept Weightline's own Pod off its node |
 | [count_keeps_only_the_rolled_back_release](bugs/count_keeps_only_the_rolled_back_release.md) | After a restore, a count kept only the release that had been rolled back |
+| [count_never_falls_after_targets_are_dropped](bugs/count_never_falls_after_targets_are_dropped.md) | The guide's remedy for servers without metrics did not let the count fall |
 | [count_of_zero_forgets_the_release_that_served](bugs/count_of_zero_forgets_the_release_that_served.md) | A count of 0 forgot which release had served |
 | [crash_at_launch_fails_placed_start](bugs/crash_at_launch_fails_placed_start.md) | Two steps that should have been one |
 | [crashed_replica_is_held_back_for_good](bugs/crashed_replica_is_held_back_for_good.md) | A crashed replica's GPUs were reserved for a replica that could not fit |
@@ -370,7 +417,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [crossed_bursts_wait_on_each_other](bugs/crossed_bursts_wait_on_each_other.md) | Two bursts that shared a file waited on each other |
 | [ctrl_c_is_lost](bugs/ctrl_c_is_lost.md) | `weightline bench` could ignore a Ctrl-C |
 | [cut_off_controller_hides_alerts](bugs/cut_off_controller_hides_alerts.md) | A cut-off controller's metrics hid true alerts and raised false ones |
+| [cut_off_site_blames_its_catalog](bugs/cut_off_site_blames_its_catalog.md) | In a site that was cut off, `retain` and `team` blamed the catalog |
 | [cut_off_site_calls_a_saved_version_unknown](bugs/cut_off_site_calls_a_saved_version_unknown.md) | A site that was cut off told a Pod to publish a saved version |
+| [cut_site_cannot_start_a_held_version](bugs/cut_site_cannot_start_a_held_version.md) | A site that was cut off could not start a version that it held, since its mark was missing |
 | [cut_vocabulary_is_saved](bugs/cut_vocabulary_is_saved.md) | A vocabulary that was cut short was saved |
 | [cut_weights_pass_by_their_first_bytes](bugs/cut_weights_pass_by_their_first_bytes.md) | Damaged weights passed because of their first bytes |
 | [cut_weights_under_another_name](bugs/cut_weights_under_another_name.md) | Cut weights were saved under a name with no known suffix |
@@ -410,18 +459,23 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [delta_beside_a_sibling_is_evicted_with_no_look](bugs/delta_beside_a_sibling_is_evicted_with_no_look.md) | The last copy of a version in memory was evicted with no look |
 | [demoted_token_keeps_its_stream](bugs/demoted_token_keeps_its_stream.md) | A demoted token kept its stream, and the gate's token relabelled plain machines |
 | [denied_key_is_called_a_loss](bugs/denied_key_is_called_a_loss.md) | A refusal of the nodes' rights was reported as a lost file |
+| [denied_versioning_hides_the_risks](bugs/denied_versioning_hides_the_risks.md) | A denied question about versioning hid the warning of a shared device |
 | [dense_module_without_weights_is_saved](bugs/dense_module_without_weights_is_saved.md) | A Dense module with no weights was saved |
 | [deployment_serves_two_contents_of_one_name](bugs/deployment_serves_two_contents_of_one_name.md) | One deployment served two contents under one name |
 | [deployments_pass_the_queue_limit](bugs/deployments_pass_the_queue_limit.md) | Deployments queued more starts than the limit |
 | [deployments_wait_for_gpus_is_invisible](bugs/deployments_wait_for_gpus_is_invisible.md) | A deployment's wait for GPUs was invisible |
 | [describe_hides_why_a_pod_is_gated](bugs/describe_hides_why_a_pod_is_gated.md) | `kubectl describe` showed no reason for a gated Pod, and a false one after a reboot |
 | [detach_is_undone_by_a_late_machine](bugs/detach_is_undone_by_a_late_machine.md) | After a restore, a late machine undid a detach |
+| [detach_wait_fails_beside_one_dead_address](bugs/detach_wait_fails_beside_one_dead_address.md) | `detach --wait` failed after a detach that had worked, if half the listed addresses were down |
+| [detach_wait_succeeds_while_a_lost_server_has_it](bugs/detach_wait_succeeds_while_a_lost_server_has_it.md) | `detach --wait` succeeded while a lost server still served the adapter |
 | [direct_container_joins_an_older_check](bugs/direct_container_joins_an_older_check.md) | A container joined a check that had already passed the rot |
 | [direct_container_starts_on_an_earlier_check](bugs/direct_container_starts_on_an_earlier_check.md) | A container started on the check of the one before it |
 | [direct_io_false_holds_nothing](bugs/direct_io_false_holds_nothing.md) | `direct_io = false` let a direct loader read unchecked bytes |
+| [direct_write_overruns_its_room](bugs/direct_write_overruns_its_room.md) | A chunk size that a publisher made up overran the buffer of a direct write |
 | [disk_mounted_above_the_store_is_not_hidden](bugs/disk_mounted_above_the_store_is_not_hidden.md) | A disk that was mounted above the store was not hidden |
 | [distcp_cut_between_archives](bugs/distcp_cut_between_archives.md) | A distributed checkpoint that was cut between two tensors was saved |
 | [distributed_checkpoint_is_refused](bugs/distributed_checkpoint_is_refused.md) | A sound distributed checkpoint was refused |
+| [dns_answers_from_another_address](bugs/dns_answers_from_another_address.md) | DNS answers came from another address than the one asked |
 | [docker_mount_stays_writable](bugs/docker_mount_stays_writable.md) | A container's mount of a copy stayed writable |
 | [double_star_exclude_publishes_the_files](bugs/double_star_exclude_publishes_the_files.md) | `--exclude '**/secrets/**'` published the secrets |
 | [downgraded_neighbour_loses_its_files](bugs/downgraded_neighbour_loses_its_files.md) | A purge deleted the files of a cluster that had gone back to 0.8.0 |
@@ -451,6 +505,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [drilled_standby_refuses_the_successors_backup](bugs/drilled_standby_refuses_the_successors_backup.md) | A drilled standby refuses the backup of production's successor |
 | [driver_mounts_from_a_replaced_disk](bugs/driver_mounts_from_a_replaced_disk.md) | A Pod mounted unverified bytes from a replaced disk |
 | [dropped_large_packets_stall_fetches](bugs/dropped_large_packets_stall_fetches.md) | Dropped large packets stalled fetches |
+| [dry_run_hides_what_the_file_will_purge](bugs/dry_run_hides_what_the_file_will_purge.md) | A dry run did not list the purges that the file's other changes caused |
 | [dry_run_passes_what_publish_refuses](bugs/dry_run_passes_what_publish_refuses.md) | A dry run passed terms that a publish refuses |
 | [early_eviction_drops_a_shared_file](bugs/early_eviction_drops_a_shared_file.md) | An early eviction dropped a file that the newcomer shared |
 | [early_server_loses_its_folder_on_xfs](bugs/early_server_loses_its_folder_on_xfs.md) | An early server lost its folder when XFS shut down |
@@ -461,6 +516,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [embedder_without_its_weights_is_saved](bugs/embedder_without_its_weights_is_saved.md) | An embedder was saved without its transformer's weights |
 | [emptied_allowance_stays_in_force](bugs/emptied_allowance_stays_in_force.md) | A withdrawn allowance stayed in force |
 | [emptied_mirror_stays_ready](bugs/emptied_mirror_stays_ready.md) | An emptied mirror stayed `ready` while the origin was away |
+| [emptied_origin_hides_the_mirrors_backups](bugs/emptied_origin_hides_the_mirrors_backups.md) | An emptied origin hides the backups in the mirror |
 | [emptied_store_keeps_pods_on_no_files](bugs/emptied_store_keeps_pods_on_no_files.md) | A budget kept Pods on an empty folder if the store was emptied under a running agent |
 | [empty_deployment_takes_too_many_attachments](bugs/empty_deployment_takes_too_many_attachments.md) | A deployment without replicas accepted more attachments than a server takes |
 | [enclave_devices_are_hidden_as_disks](bugs/enclave_devices_are_hidden_as_disks.md) | `/dev/sgx_enclave` was hidden as a disk |
@@ -468,27 +524,36 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [endpoints_404_after_restore](bugs/endpoints_404_after_restore.md) | A deployment made since the backup gave 404 |
 | [engine_on_one_machine_gets_one_gpu](bugs/engine_on_one_machine_gets_one_gpu.md) | An engine of four ranks got one GPU |
 | [enrolment_holds_memory_without_a_token](bugs/enrolment_holds_memory_without_a_token.md) | Unfinished enrolments exhausted a controller's memory |
+| [errands_leave_out_deltas](bugs/errands_leave_out_deltas.md) | A silent machine was forgotten with the last way to rebuild a version |
 | [error_page_is_saved_as_tokenizer](bugs/error_page_is_saved_as_tokenizer.md) | An error page was saved as a tokenizer's file |
 | [error_text_as_settings_is_saved](bugs/error_text_as_settings_is_saved.md) | An error's text was saved as settings |
 | [error_text_is_saved_as_weights](bugs/error_text_is_saved_as_weights.md) | A gateway's short error was saved as weights |
 | [every_controller_reads_a_drained_copy](bugs/every_controller_reads_a_drained_copy.md) | Every controller read a drained machine's copies at the origin |
+| [every_site_read_every_sites_list](bugs/every_site_read_every_sites_list.md) | Every site downloaded every site's list |
 | [evicted_base_leaves_nothing_for_a_reboot](bugs/evicted_base_leaves_nothing_for_a_reboot.md) | A version in memory was never written once its base had gone |
+| [eviction_trusts_a_rotten_custodian](bugs/eviction_trusts_a_rotten_custodian.md) | The only good copy was evicted in favour of a rotten custodian |
 | [exact_clone_passes_for_a_reboot](bugs/exact_clone_passes_for_a_reboot.md) | An exact clone failed a start whose server still answered |
 | [exclude_of_one_path_drops_its_namesakes](bugs/exclude_of_one_path_drops_its_namesakes.md) | Excluding one file by its path left out its namesakes |
 | [expected_copy_is_looked_at_for_ever](bugs/expected_copy_is_looked_at_for_ever.md) | An agent looked at an expected copy without end |
 | [explain_omits_the_read_of_a_victim](bugs/explain_omits_the_read_of_a_victim.md) | `explain` named no cause for a wait on the read of a victim |
 | [exposed_folder_drops_writes](bugs/exposed_folder_drops_writes.md) | What a server wrote in an exposed `HOME` vanished |
+| [exposed_link_keeps_its_old_target](bugs/exposed_link_keeps_its_old_target.md) | An exposed link kept its old target |
 | [failed_backup_holds_up_compaction](bugs/failed_backup_holds_up_compaction.md) | A backup that the origin refused could go on holding up compaction |
 | [failed_group_still_serves](bugs/failed_group_still_serves.md) | A group was `failed` while its rank 0 still answered |
 | [failed_hub_download_is_saved](bugs/failed_hub_download_is_saved.md) | A Hugging Face download that had failed was saved |
 | [failed_launch_gives_gpus_to_a_lower_priority](bugs/failed_launch_gives_gpus_to_a_lower_priority.md) | One failed launch gave a deployment's GPUs to a lower priority |
 | [failed_launch_leaks_its_prestarted_process](bugs/failed_launch_leaks_its_prestarted_process.md) | A failed launch left its prestarted process on the GPUs |
+| [failed_promotion_undoes_a_later_one](bugs/failed_promotion_undoes_a_later_one.md) | A promotion that failed comes alive, and undoes a later one |
 | [failed_publish_breaks_saved_version](bugs/failed_publish_breaks_saved_version.md) | A failed `--in-place` publish made another version unreadable |
 | [failed_publish_takes_its_name](bugs/failed_publish_takes_its_name.md) | A failed publish left its name both taken and unknown |
+| [failed_scrapes_scale_a_busy_deployment_down](bugs/failed_scrapes_scale_a_busy_deployment_down.md) | Failed scrapes scaled a busy deployment down |
+| [failed_upload_keeps_its_hour](bugs/failed_upload_keeps_its_hour.md) | An upload that had filled a disk could keep it full for an hour |
 | [failing_group_hoards_idle_gpus](bugs/failing_group_hoards_idle_gpus.md) | A group that never started kept idle GPUs from a higher priority |
 | [failure_in_attachments_stops_every_leader](bugs/failure_in_attachments_stops_every_leader.md) | A failure in attachments, custody or guidance would stop each leader |
+| [far_site_never_purges_beside_an_absent_site](bugs/far_site_never_purges_beside_an_absent_site.md) | A site far from the stores could never purge while another was away |
 | [fast_site_that_comes_late_stays_under_slow_ones](bugs/fast_site_that_comes_late_stays_under_slow_ones.md) | A fast site that came late stayed under slow ones |
 | [fatal_adapter_ends_two_servers_at_once](bugs/fatal_adapter_ends_two_servers_at_once.md) | An adapter that crashed a server in its hook went to the next with no pause |
+| [fetch_crawls_beside_a_mirror_that_lacks_the_version](bugs/fetch_crawls_beside_a_mirror_that_lacks_the_version.md) | A fetch crawls when the origin is silent and the first mirror lacks the version |
 | [fetch_never_tries_a_reachable_holder](bugs/fetch_never_tries_a_reachable_holder.md) | A fetch never tried the one holder that it could reach |
 | [fewer_replicas_close_the_catalog_at_the_next_update](bugs/fewer_replicas_close_the_catalog_at_the_next_update.md) | The chart took fewer controllers, and the next update closed the catalog |
 | [files_are_emptied_under_a_wrapped_server](bugs/files_are_emptied_under_a_wrapped_server.md) | A keeper emptied the weights of a server whose wrapper had private mounts |
@@ -502,10 +567,6 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [flood_poses_as_many_programs](bugs/flood_poses_as_many_programs.md) | A flood with a new `User-Agent` for each call crowded out other programs |
 | [folder_name_that_is_not_text_kills_the_agent](bugs/folder_name_that_is_not_text_kills_the_agent.md) | A folder whose name is not UTF-8 killed the agent |
 | [forced_purge_deletes_an_absent_sites_file](bugs/forced_purge_deletes_an_absent_sites_file.md) | A forced purge deleted a file that an absent site's version shared |
-| [rule_stops_while_its_site_is_away](bugs/rule_stops_while_its_site_is_away.md) | A rule of `retain` purged nothing while the site that had set it was away |
-| [purge_clears_a_shared_file_from_the_mirror](bugs/purge_clears_a_shared_file_from_the_mirror.md) | A purge cleared the mirror's only sound copy of a file that another site's version shared |
-| [other_sites_word_outranks_found_damage](bugs/other_sites_word_outranks_found_damage.md) | Another site's word let a last copy go although the agent had found the store damaged |
-| [cut_site_cannot_start_a_held_version](bugs/cut_site_cannot_start_a_held_version.md) | A site that was cut off could not start a version that it held, since its mark was missing |
 | [foreign_blobs_folder_deleted](bugs/foreign_blobs_folder_deleted.md) | Another program's `blobs/` was deleted |
 | [forget_after_restore_trusts_the_backup](bugs/forget_after_restore_trusts_the_backup.md) | After a restore, `forget` trusted the backup's list of a machine's copies |
 | [forget_and_eviction_rely_on_each_other](bugs/forget_and_eviction_rely_on_each_other.md) | `forget` and an eviction relied on each other's copy |
@@ -522,10 +583,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [forget_trusts_an_unread_custodian](bugs/forget_trusts_an_unread_custodian.md) | `forget` gave up the only sound copy on one unread custodian's word |
 | [forgets_drain_lands_late](bugs/forgets_drain_lands_late.md) | The drain of a `forget` could land after its key was used up |
 | [forgotten_machine_is_awaited_after_a_second_takeover](bugs/forgotten_machine_is_awaited_after_a_second_takeover.md) | A forgotten machine was awaited after a second takeover |
+| [forgotten_machine_reads_the_second_folder](bugs/forgotten_machine_reads_the_second_folder.md) | A forgotten machine reads the origin's second folder after `mirror remove` |
 | [forgotten_machine_returns_after_a_power_cut](bugs/forgotten_machine_returns_after_a_power_cut.md) | A forgotten machine came back after a power cut and a restore from old folders |
 | [forgotten_machine_returns_in_new_cluster](bugs/forgotten_machine_returns_in_new_cluster.md) | A machine that a new cluster had forgotten came back at the next restore |
 | [forked_client_gets_anothers_reply](bugs/forked_client_gets_anothers_reply.md) | Forked workers read each other's replies |
 | [forked_client_hangs_over_https](bugs/forked_client_hangs_over_https.md) | A worker that was forked just after a call hung over HTTPS |
+| [forked_worker_fails_after_its_parents_pull](bugs/forked_worker_fails_after_its_parents_pull.md) | A forked worker can neither pull nor publish once its parent has |
 | [former_guest_revokes_the_fleets_token](bugs/former_guest_revokes_the_fleets_token.md) | A guest that became a trusted site revoked the fleet's token |
 | [forwarded_start_passes_the_quota_in_a_guest](bugs/forwarded_start_passes_the_quota_in_a_guest.md) | A team passed its quota by naming a guest with `--site` |
 | [founder_counts_its_damaged_copy](bugs/founder_counts_its_damaged_copy.md) | A founder replaced the count of keys before it had checked its copy |
@@ -535,6 +598,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [frozen_folder_keeps_deleted_files](bugs/frozen_folder_keeps_deleted_files.md) | A frozen folder kept the blocks of deleted files |
 | [full_cache_disk_ends_a_reloading_server](bugs/full_cache_disk_ends_a_reloading_server.md) | A full disk under the caches made a reload stop the server |
 | [full_disk_counts_as_empty](bugs/full_disk_counts_as_empty.md) | A full disk was taken for an empty one |
+| [full_machine_ends_the_search_for_a_standby](bugs/full_machine_ends_the_search_for_a_standby.md) | One full machine ended the search for a standby |
+| [full_mirror_keeps_backups_from_the_others](bugs/full_mirror_keeps_backups_from_the_others.md) | A mirror that takes no writes keeps backups from the mirrors after it |
 | [gaps_in_folders_of_parts_and_links](bugs/gaps_in_folders_of_parts_and_links.md) | Parts in rsync's own folder, and deletions through a link, were overlooked |
 | [gate_deaf_after_api_server_power_cut](bugs/gate_deaf_after_api_server_power_cut.md) | The gate controllers were deaf for ten minutes after a power cut at the API server |
 | [gate_ignores_an_added_rank_label](bugs/gate_ignores_an_added_rank_label.md) | A gated Pod stayed gated after it got its rank label |
@@ -553,12 +618,15 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [group_meets_at_an_earlier_groups_port](bugs/group_meets_at_an_earlier_groups_port.md) | A group could meet at an earlier group's port |
 | [group_preempts_two_groups_where_one_would_do](bugs/group_preempts_two_groups_where_one_would_do.md) | A group preempted two groups where one would do |
 | [groups_stack_on_the_same_machines](bugs/groups_stack_on_the_same_machines.md) | All groups of a deployment went to the same machines |
+| [guest_fails_on_rot_beside_a_sound_mirror](bugs/guest_fails_on_rot_beside_a_sound_mirror.md) | A guest's start fails on rot at the origin, beside a sound mirror |
 | [guest_from_before_its_join_takes_old_tokens](bugs/guest_from_before_its_join_takes_old_tokens.md) | A guest that was restored from before its join took revoked tokens |
+| [guest_gives_an_old_tag_as_the_latest](bugs/guest_gives_an_old_tag_as_the_latest.md) | A guest gave an old tag as a name's newest |
 | [guest_hangs_on_an_unreachable_peer](bugs/guest_hangs_on_an_unreachable_peer.md) | In a guest, a holder that peers could not reach stalled their fetches |
 | [guest_hangs_on_one_closed_gateway](bugs/guest_hangs_on_one_closed_gateway.md) | One closed gateway stalled a guest's fetch |
 | [guest_is_never_told_of_a_lost_file](bugs/guest_is_never_told_of_a_lost_file.md) | A guest's start waited five minutes for a file that the origin had lost |
 | [guest_is_not_fed_by_a_site_with_no_gateway](bugs/guest_is_not_fed_by_a_site_with_no_gateway.md) | A guest could not get a version that only a site with no gateway still had |
 | [guest_learns_all_teams_names](bugs/guest_learns_all_teams_names.md) | A guest learnt the names of all teams |
+| [guest_misses_an_outside_purge](bugs/guest_misses_an_outside_purge.md) | A guest showed a deleted version as saved |
 | [guest_restore_lets_retain_purge](bugs/guest_restore_lets_retain_purge.md) | After a guest's restore, `retain` purged what its servers used |
 | [guest_restore_readmits_a_forgotten_machine](bugs/guest_restore_readmits_a_forgotten_machine.md) | A guest's restore let a forgotten machine in again |
 | [guest_restore_revives_a_revoked_token](bugs/guest_restore_revives_a_revoked_token.md) | A guest's restore revived a revoked token |
@@ -566,12 +634,19 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [guest_starts_a_retired_version](bugs/guest_starts_a_retired_version.md) | A guest that was cut off started a version after `retire` was acknowledged |
 | [guest_that_was_off_never_finds_a_new_controller](bugs/guest_that_was_off_never_finds_a_new_controller.md) | A site that only dials out was cut off for good |
 | [guest_trusts_old_folders](bugs/guest_trusts_old_folders.md) | A guest trusted folders from before its join, or before it grew |
+| [guest_under_a_removed_name_voids_its_loans](bugs/guest_under_a_removed_name_voids_its_loans.md) | A guest under a removed site's name let a purge take an absent site's version |
+| [guest_upgrade_loses_queued_starts](bugs/guest_upgrade_loses_queued_starts.md) | The upgrade of a guest of one controller lost queued starts and drains |
 | [guest_upgraded_first_cannot_forget](bugs/guest_upgraded_first_cannot_forget.md) | A guest that was upgraded first failed every `forget` |
+| [guests_apply_purges_a_moving_version](bugs/guests_apply_purges_a_moving_version.md) | In a guest, `apply` let the fleet's rule purge a version that it was moving |
 | [guests_verify_trusts_an_old_read](bugs/guests_verify_trusts_an_old_read.md) | A guest's `verify` called an altered version sound |
+| [guides_query_misses_short_requests](bugs/guides_query_misses_short_requests.md) | The guide's query scaled a deployment to zero under steady traffic |
+| [half_adopted_group_is_never_replaced](bugs/half_adopted_group_is_never_replaced.md) | A half-adopted group was not replaced |
 | [halt_goes_back_two_releases](bugs/halt_goes_back_two_releases.md) | A halt went back two releases if the deployment was short of its count |
 | [halt_keeps_a_passing_reason](bugs/halt_keeps_a_passing_reason.md) | A leader of 0.5.0 could make a halt's passing trouble permanent |
 | [halted_canary_goes_to_all_replicas](bugs/halted_canary_goes_to_all_replicas.md) | A halted canary got every replica once its retired good release had stopped |
 | [halted_group_keeps_a_part_of_its_room](bugs/halted_group_keeps_a_part_of_its_room.md) | A halted deployment of groups kept idle GPUs for good |
+| [haproxy_gets_no_server_of_a_large_deployment](bugs/haproxy_gets_no_server_of_a_large_deployment.md) | HAProxy got no server of a deployment with over 180 replicas |
+| [haproxy_retries_only_dead_replicas](bugs/haproxy_retries_only_dead_replicas.md) | With the guide's settings, HAProxy failed requests for 20 s after a machine died |
 | [hard_link_fails_a_publish](bugs/hard_link_fails_a_publish.md) | A new hard link failed a publish as a change |
 | [head_passes_for_an_adapter](bugs/head_passes_for_an_adapter.md) | An adapter's folder with only an extra head, and settings with a stray comma, were saved |
 | [head_start_makes_folders_beyond_the_cap](bugs/head_start_makes_folders_beyond_the_cap.md) | A fetch that began ahead of its victims made folders beyond the cap |
@@ -589,12 +664,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [holder_vouches_on_an_old_read](bugs/holder_vouches_on_an_old_read.md) | A holder vouched on a read that was hours old |
 | [hook_output_ends_a_server](bugs/hook_output_ends_a_server.md) | A successful hook's output got its server stopped |
 | [hooks_child_fills_memory_with_its_output](bugs/hooks_child_fills_memory_with_its_output.md) | The output of a hook's background process piled up in memory |
+| [http_route_opens_the_machines_run_folder](bugs/http_route_opens_the_machines_run_folder.md) | An HTTP route opened the machine's `/run` |
 | [hub_small_files_are_unchecked](bugs/hub_small_files_are_unchecked.md) | A gateway's page was saved as `config.json`, and a folder marker emptied a file |
 | [hubs_tokenizer_refuses_own_weights](bugs/hubs_tokenizer_refuses_own_weights.md) | A checkpoint that took its tokenizer from the hub was refused |
 | [huge_number_in_a_pod_crashes_the_scheduler](bugs/huge_number_in_a_pod_crashes_the_scheduler.md) | A number beyond 64 bits made the scheduler fail on one leader after another |
 | [hung_disk_keeps_catalog_closed](bugs/hung_disk_keeps_catalog_closed.md) | A hung disk kept the catalog closed, and nothing named it |
 | [hung_disk_spares_a_server_its_deadline](bugs/hung_disk_spares_a_server_its_deadline.md) | On a disk that took no writes, a server outlived a drain's deadline |
 | [hung_engine_stays_in_the_endpoints](bugs/hung_engine_stays_in_the_endpoints.md) | A vLLM whose engine hung stayed among the endpoints |
+| [hung_second_disk_shuts_the_origin](bugs/hung_second_disk_shuts_the_origin.md) | A hung disk under one folder shut the whole origin |
 | [hung_server_offered_when_agent_returns](bugs/hung_server_offered_when_agent_returns.md) | A hung server was offered when its agent returned |
 | [identity_token_login_is_ignored](bugs/identity_token_login_is_ignored.md) | A login saved as an identity token was not used |
 | [import_dir_with_a_relative_stalls_start](bugs/import_dir_with_a_relative_stalls_start.md) | An import hashed a relative's shards N times N times |
@@ -603,6 +680,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [incomplete_models_pass](bugs/incomplete_models_pass.md) | Three kinds of model that lacked weights were saved |
 | [inf_in_a_hook_keeps_the_agent_down](bugs/inf_in_a_hook_keeps_the_agent_down.md) | A hook with the number `inf` kept the agent from starting again |
 | [intel_gpus_escape_a_quota](bugs/intel_gpus_escape_a_quota.md) | Intel's GPUs escaped a quota |
+| [interrupted_accept_loss_drops_writes_silently](bugs/interrupted_accept_loss_drops_writes_silently.md) | An interrupted `accept-loss` dropped writes with no new generation |
 | [interrupted_aoti_package_is_published](bugs/interrupted_aoti_package_is_published.md) | An interrupted package of AOTInductor's was saved as a version |
 | [interrupted_cloudpickle_save_is_published](bugs/interrupted_cloudpickle_save_is_published.md) | An interrupted `torch.save` through cloudpickle was saved as a version |
 | [interrupted_export_is_published](bugs/interrupted_export_is_published.md) | An interrupted `torch.export.save`, `torch.package` or `numpy.savez` was saved as a version |
@@ -614,6 +692,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [joiner_revokes_the_fleets_token](bugs/joiner_revokes_the_fleets_token.md) | A cluster that joined revoked the fleet's token of a name that it had once used |
 | [joiners_own_purge_spreads_by_a_rule](bugs/joiners_own_purge_spreads_by_a_rule.md) | A rule purged for the whole fleet what one site had purged for itself |
 | [joiners_rule_purges_older_tags](bugs/joiners_rule_purges_older_tags.md) | A joiner's rule purged the fleet's tags, if their saver had left |
+| [judge_missed_a_removed_sites_note](bugs/judge_missed_a_removed_sites_note.md) | The judge of rules missed a removed site's note |
 | [keep_calls_off_a_plain_warm](bugs/keep_calls_off_a_plain_warm.md) | `warm --keep` called off a plain `warm` |
 | [keep_short_beside_cordons_is_silent](bugs/keep_short_beside_cordons_is_silent.md) | `warm --keep` stayed short beside cordons, with no notice |
 | [keepalive_under_seccomp](bugs/keepalive_under_seccomp.md) | The chart's seccomp profile kept a controller from shortening etcd's keepalive |
@@ -636,6 +715,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [largest_anywhere_request_can_never_end](bugs/largest_anywhere_request_can_never_end.md) | The largest request that `anywhere` accepts could be neither placed nor stopped |
 | [last_copy_evicted_beside_a_down_holder](bugs/last_copy_evicted_beside_a_down_holder.md) | The real last copy was evicted unasked |
 | [last_copy_evicted_during_its_repair](bugs/last_copy_evicted_during_its_repair.md) | A last copy lost its protection once it was no longer listed |
+| [last_copy_goes_after_the_bucket_is_restored](bugs/last_copy_goes_after_the_bucket_is_restored.md) | The only good copy went after a bucket was restored with one wrong object |
 | [last_copy_goes_for_a_deleted_one](bugs/last_copy_goes_for_a_deleted_one.md) | The only copy went for a custodian whose copy was gone |
 | [last_copy_goes_on_a_slow_look](bugs/last_copy_goes_on_a_slow_look.md) | A far site evicted a last copy 18 s after the origin's loss |
 | [last_copy_goes_on_an_old_read](bugs/last_copy_goes_on_an_old_read.md) | A last copy was evicted on an old read of the origin |
@@ -645,6 +725,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [last_delta_is_evicted_after_a_known_loss](bugs/last_delta_is_evicted_after_a_known_loss.md) | The delta that was all that was left of a version was evicted |
 | [last_sound_copy_goes_unread](bugs/last_sound_copy_goes_unread.md) | The last sound copy went on the word of one rotten custodian |
 | [late_call_undoes_another_clients](bugs/late_call_undoes_another_clients.md) | A call that one process had given up could undo another's |
+| [late_copier_deletes_in_a_promoted_mirror](bugs/late_copier_deletes_in_a_promoted_mirror.md) | A late copier deleted files in a promoted mirror |
 | [late_copy_passes_a_digest_check](bugs/late_copy_passes_a_digest_check.md) | A late copy of a refused start could run, if the start stated a digest |
 | [late_machine_lets_a_team_pass_its_quota](bugs/late_machine_lets_a_team_pass_its_quota.md) | After a restore, a late machine let a team pass its quota |
 | [late_machine_loses_its_cordon](bugs/late_machine_loses_its_cordon.md) | A machine that the backup lacked lost its cordon if it reported late |
@@ -653,9 +734,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [late_namesake_gets_the_deleted_ones_adapter](bugs/late_namesake_gets_the_deleted_ones_adapter.md) | A deployment whose machine reported late loaded its deleted namesake's adapter |
 | [late_news_of_a_forgotten_machine_is_kept](bugs/late_news_of_a_forgotten_machine_is_kept.md) | A controller kept the last report of a forgotten machine for good |
 | [late_origin_brings_no_cordons](bugs/late_origin_brings_no_cordons.md) | A restore while the origin was away lost the cordons, and cut a deleted deployment's drain short |
+| [late_replica_is_stopped_within_its_quota](bugs/late_replica_is_stopped_within_its_quota.md) | A late machine's replicas were stopped although they fitted the quota |
 | [late_spare_replaces_a_sites_entrance](bugs/late_spare_replaces_a_sites_entrance.md) | A late spare replaced its site's entrance |
 | [late_watch_reloads_again_and_again](bugs/late_watch_reloads_again_and_again.md) | After a restore, a controller loaded the catalog again and again |
 | [later_machines_empty_the_endpoints](bugs/later_machines_empty_the_endpoints.md) | In a new cluster, `endpoints` said 404 for a deployment on machines that enrolled after the backup |
+| [later_mount_lets_a_server_change_another_copy](bugs/later_mount_lets_a_server_change_another_copy.md) | A later mount gave a running server another team's copy |
+| [later_start_evicts_on_anothers_old_proof](bugs/later_start_evicts_on_anothers_old_proof.md) | A later start evicted a last copy on another start's old check for rot |
 | [launch_on_copy_known_to_be_damaged](bugs/launch_on_copy_known_to_be_damaged.md) | A server was launched on a copy that was known to be damaged |
 | [lead_goes_to_a_paused_etcd](bugs/lead_goes_to_a_paused_etcd.md) | etcd's lead was offered to a paused member again and again |
 | [lead_returns_to_rotten_leader](bugs/lead_returns_to_rotten_leader.md) | A learner never voted once an election had brought the lead back to a rotten file |
@@ -673,6 +757,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [live_deployment_lies_under_a_tombstone](bugs/live_deployment_lies_under_a_tombstone.md) | A live deployment kept its deleted namesake's id, and a later restore stopped its servers |
 | [loading_old_replica_blocks_its_fix](bugs/loading_old_replica_blocks_its_fix.md) | An old replica that hung while loading kept out the release that should mend it |
 | [lone_replica_not_replaced_in_a_roll](bugs/lone_replica_not_replaced_in_a_roll.md) | A replica that was lost in a roll was not replaced |
+| [long_header_cannot_wake_a_deployment](bugs/long_header_cannot_wake_a_deployment.md) | A request with a long header could not wake a deployment |
 | [long_pickle_slows_a_publish](bugs/long_pickle_slows_a_publish.md) | A checkpoint with a long pickle took 19 s to publish |
 | [long_trial_holds_up_a_higher_count](bugs/long_trial_holds_up_a_higher_count.md) | A long trial held up a higher count |
 | [loser_is_stopped_beside_an_empty_machine](bugs/loser_is_stopped_beside_an_empty_machine.md) | A loser was stopped although a machine had long been empty |
@@ -700,6 +785,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [member_loses_its_copy_during_the_hook](bugs/member_loses_its_copy_during_the_hook.md) | A member that does not listen lost its copy while rank 0 was in its hook |
 | [mended_origin_refuses_a_takeover](bugs/mended_origin_refuses_a_takeover.md) | A takeover was refused after the origin's lost disk had been mended |
 | [mirror_option_panics](bugs/mirror_option_panics.md) | A mirror's option could show a password, or end in a panic |
+| [mirrors_key_file_is_not_hidden](bugs/mirrors_key_file_is_not_hidden.md) | A mirror's key file was shown to servers |
+| [missing_device_gives_the_next_card](bugs/missing_device_gives_the_next_card.md) | A card whose device was missing was replaced by the next |
+| [mistyped_docker_path_books_gpus_for_good](bugs/mistyped_docker_path_books_gpus_for_good.md) | A mistyped path to `docker` kept its GPUs for good |
+| [mistyped_mirror_url_gets_500](bugs/mistyped_mirror_url_gets_500.md) | A mirror's URL with an unknown scheme got 500 |
 | [mistyped_with_is_ignored](bugs/mistyped_with_is_ignored.md) | A mistyped `--with` name rolled a deployment and changed nothing |
 | [modelcar_layers_saved_as_tar](bugs/modelcar_layers_saved_as_tar.md) | Images were not read as a container runtime reads them |
 | [moved_cache_shows_the_hubs_token](bugs/moved_cache_shows_the_hubs_token.md) | A server read the hub's token where `~/.cache` had been moved to another disk |
@@ -709,14 +798,17 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [moved_start_is_listed_as_refused](bugs/moved_start_is_listed_as_refused.md) | A running start of `anywhere` was listed as refused too |
 | [name_gets_two_contents](bugs/name_gets_two_contents.md) | A saved name got other bytes after the origin was restored |
 | [name_server_down_without_namespaces](bugs/name_server_down_without_namespaces.md) | Without namespaces, a dead name server kept the catalog closed |
+| [named_file_shows_a_whole_fuse_mount](bugs/named_file_shows_a_whole_fuse_mount.md) | One file on a FUSE mount brought the whole mount |
 | [named_output_turns_read_only](bugs/named_output_turns_read_only.md) | A runtime started only once, since its output turned read-only |
 | [named_token_cannot_publish_to_an_old_origin](bugs/named_token_cannot_publish_to_an_old_origin.md) | An old origin's refusal called a sound token invalid |
 | [nameless_guest_takes_an_admitted_name](bugs/nameless_guest_takes_an_admitted_name.md) | A nameless guest took a name that a version admits |
+| [names_with_a_slash_fail_under_a_proxys_path](bugs/names_with_a_slash_fail_under_a_proxys_path.md) | Under a path of nginx, no deployment with a slash in its name could be reached |
 | [namesake_cuts_a_deleted_deployments_drain](bugs/namesake_cuts_a_deleted_deployments_drain.md) | A namesake cut a deleted deployment's drain short |
 | [namesake_gets_the_backups_adapters](bugs/namesake_gets_the_backups_adapters.md) | After a restore, a deployment's replicas got the adapters of a deleted namesake |
 | [namesake_sites_purged_version_is_saved](bugs/namesake_sites_purged_version_is_saved.md) | A fleet saved a version that a neighbour with a member's name had purged |
 | [neighbours_end_gives_away_kept_room](bugs/neighbours_end_gives_away_kept_room.md) | A roll gives up its kept room when another server on that machine ends |
 | [neighbours_purge_deletes_a_repaired_version](bugs/neighbours_purge_deletes_a_repaired_version.md) | A neighbour's purge deleted a file of a repaired version |
+| [new_cache_path_opens_another_homes_keys](bugs/new_cache_path_opens_another_homes_keys.md) | A cache path that did not exist yet opened another user's keys |
 | [new_checks_refuse_sound_models](bugs/new_checks_refuse_sound_models.md) | New checks refused sound models, and one crashed |
 | [new_cluster_calls_a_saved_version_retired](bugs/new_cluster_calls_a_saved_version_retired.md) | Before its restore, a new cluster called a serving version retired |
 | [new_cluster_calls_running_starts_ended](bugs/new_cluster_calls_running_starts_ended.md) | In a new cluster, running starts were said to have ended |
@@ -732,6 +824,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [new_deployment_gets_the_deleted_ones_adapters](bugs/new_deployment_gets_the_deleted_ones_adapters.md) | A deployment that was made again loaded the deleted one's adapters |
 | [new_deployment_waits_for_the_deleted_ones_drain](bugs/new_deployment_waits_for_the_deleted_ones_drain.md) | A new deployment started nothing while a deleted one of its name drained |
 | [new_exceptions_pass_incomplete_models](bugs/new_exceptions_pass_incomplete_models.md) | New exceptions let models through that lacked weights |
+| [new_lab_meets_a_taken_port](bugs/new_lab_meets_a_taken_port.md) | A new lab failed on a port that it had claimed |
 | [new_leader_fails_a_moving_start](bugs/new_leader_fails_a_moving_start.md) | A new leader failed a start that was making progress |
 | [new_leader_stops_a_loading_replacement](bugs/new_leader_stops_a_loading_replacement.md) | A new leader stopped the loading replacement of a silent replica |
 | [new_memory_dir_stops_sound_replicas](bugs/new_memory_dir_stops_sound_replicas.md) | A new `memory_dir` stopped sound replicas, and their memory was never freed |
@@ -741,9 +834,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [new_teams_version_is_open_after_a_cut](bugs/new_teams_version_is_open_after_a_cut.md) | A team reached the version of a team that was made during a cut |
 | [new_version_changes_the_gpus_that_were_set](bugs/new_version_changes_the_gpus_that_were_set.md) | A new version changed the `--gpus` that had been given |
 | [new_version_is_saved_on_a_rotten_file](bugs/new_version_is_saved_on_a_rotten_file.md) | A new version was saved on a file that had already rotted at the origin |
+| [nginx_drops_a_large_held_request](bugs/nginx_drops_a_large_held_request.md) | nginx gave up on a large request that the bridge held |
+| [nginx_finds_no_deployment_with_a_dot](bugs/nginx_finds_no_deployment_with_a_dot.md) | The guide's nginx found no deployment with a dot in its name |
+| [no_cuda_device_after_a_boot](bugs/no_cuda_device_after_a_boot.md) | After a boot, no server could use CUDA |
 | [node_cannot_enrol_again](bugs/node_cannot_enrol_again.md) | A node with an emptied configuration, or an expired certificate and a revoked key, never came back |
 | [node_has_anothers_pod_evicted](bugs/node_has_anothers_pod_evicted.md) | One node could have a Pod on another node evicted |
 | [node_that_was_off_never_finds_moved_controllers](bugs/node_that_was_off_never_finds_moved_controllers.md) | A Kubernetes node that was off while the controllers moved never found them |
+| [node_with_a_dead_drive_keeps_taking_pods](bugs/node_with_a_dead_drive_keeps_taking_pods.md) | A node whose drive had died kept taking Pods |
+| [note_from_prometheus_stops_scaling](bugs/note_from_prometheus_stops_scaling.md) | A harmless note from Prometheus stopped all scaling |
 | [notes_beside_a_prefix_slow_a_publish](bugs/notes_beside_a_prefix_slow_a_publish.md) | Another download's notes slowed a publish from a bucket |
 | [object_put_back_stays_unseen](bugs/object_put_back_stays_unseen.md) | A file that was put back stayed lost until a restart |
 | [odd_budget_stops_every_gate](bugs/odd_budget_stops_every_gate.md) | One odd disruption budget crashed the gate controllers, and one odd character made them list all Pods |
@@ -751,9 +849,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [old_agent_drops_a_starts_team](bugs/old_agent_drops_a_starts_team.md) | A team's start had no team after an upgrade and a restore |
 | [old_agent_keeps_a_new_nodes_name](bugs/old_agent_keeps_a_new_nodes_name.md) | A new Node of an old name never enrolled while the old agent answered |
 | [old_and_empty_disk_overwrite_a_sound_one](bugs/old_and_empty_disk_overwrite_a_sound_one.md) | An old disk and an empty one overwrote a sound catalog |
+| [old_backup_skips_the_bars](bugs/old_backup_skips_the_bars.md) | A site that was restored from a backup of 0.8.0 took up a retired version |
 | [old_client_cannot_back_up](bugs/old_client_cannot_back_up.md) | The last release's client could not take a backup |
 | [old_commits_weights_are_saved](bugs/old_commits_weights_are_saved.md) | A folder was saved with the weights of an earlier commit |
+| [old_disk_revives_a_returned_consent](bugs/old_disk_revives_a_returned_consent.md) | An old disk revived a consent that had been given back |
 | [old_drains_block_a_lost_replicas_replacement](bugs/old_drains_block_a_lost_replicas_replacement.md) | Old drains kept a lost replica from being replaced |
+| [old_folders_accept_revoked_tokens](bugs/old_folders_accept_revoked_tokens.md) | Old copies of all folders undid revocations although the origin knew of them |
 | [old_folders_let_a_forgotten_machine_in](bugs/old_folders_let_a_forgotten_machine_in.md) | After a restore from old folders, a forgotten machine got in until the origin answered |
 | [old_leader_lifts_a_shown_halt](bugs/old_leader_lifts_a_shown_halt.md) | During an upgrade, a leader of 0.5.0 lifted a halt that was on trial |
 | [old_release_cannot_finish_a_staged_commit](bugs/old_release_cannot_finish_a_staged_commit.md) | Beside 0.3.0, nobody leads if the only upgraded controller dies inside a large commit |
@@ -765,10 +866,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [one_bad_machine_rolls_back_a_good_release](bugs/one_bad_machine_rolls_back_a_good_release.md) | One broken machine got a good release rolled back |
 | [one_broken_gpu_rolls_back_a_good_release](bugs/one_broken_gpu_rolls_back_a_good_release.md) | One broken GPU, or two broken machines, got a good release rolled back |
 | [one_caller_takes_the_whole_reply_budget](bugs/one_caller_takes_the_whole_reply_budget.md) | One caller's slow lists took the whole budget for replies |
+| [one_controllers_cut_lets_a_promotion_through](bugs/one_controllers_cut_lets_a_promotion_through.md) | One controller's bad link lets a promotion through |
 | [one_crash_forgets_the_good_release](bugs/one_crash_forgets_the_good_release.md) | One crash made a deployment forget its last good release |
 | [one_empty_listing_purges_versions](bugs/one_empty_listing_purges_versions.md) | A gateway's page made a restore drop or purge saved versions |
 | [one_eviction_reads_many_copies_at_the_origin](bugs/one_eviction_reads_many_copies_at_the_origin.md) | One eviction read many versions at the origin |
+| [one_failed_server_stalls_a_large_burst](bugs/one_failed_server_stalls_a_large_burst.md) | One failed server made a large burst stall and unseat the leader |
 | [one_flipped_bit_shuts_out_the_only_holder](bugs/one_flipped_bit_shuts_out_the_only_holder.md) | One flipped bit shut out the only holder of what the origin had lost |
+| [one_lost_index_entry_lets_a_purge_take_a_shared_file](bugs/one_lost_index_entry_lets_a_purge_take_a_shared_file.md) | One lost entry of the index let a purge delete a separate cluster's file |
 | [one_odd_pod_stops_every_gate](bugs/one_odd_pod_stops_every_gate.md) | One tenant's odd Pod stopped every gate |
 | [one_old_disk_overwrites_a_grown_cluster](bugs/one_old_disk_overwrites_a_grown_cluster.md) | One controller's old disk overwrote the majority's catalog |
 | [one_outage_fails_a_start_whose_proof_advances](bugs/one_outage_fails_a_start_whose_proof_advances.md) | One short outage failed a start whose proof was advancing |
@@ -779,25 +883,30 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [one_teams_queue_refuses_every_start](bugs/one_teams_queue_refuses_every_start.md) | One team filled the queue for all |
 | [open_catalog_advises_accept_loss](bugs/open_catalog_advises_accept_loss.md) | `status` advised `accept-loss` while the catalog was open |
 | [open_hosts_file_ends_the_hold](bugs/open_hosts_file_ends_the_hold.md) | A container that kept /etc/hosts open ended the hold for its Pod |
+| [optional_file_opens_all_of_etc](bugs/optional_file_opens_all_of_etc.md) | A script that tried a file in `/etc` was shown all of it |
 | [oras_python_folder_saved_as_archive](bugs/oras_python_folder_saved_as_archive.md) | A folder from ORAS's Python SDK was saved as one gzip file |
 | [order_of_volumes_defeats_a_quota](bugs/order_of_volumes_defeats_a_quota.md) | A Pod escaped its quota if another volume came first |
+| [origin_collapsed_under_a_flood](bugs/origin_collapsed_under_a_flood.md) | The own origin collapsed under a flood of small requests |
 | [origin_confirms_parts_after_failed_sync](bugs/origin_confirms_parts_after_failed_sync.md) | The own origin confirmed an upload that had missed its disk |
+| [origin_empties_a_folder_called_drafts](bugs/origin_empties_a_folder_called_drafts.md) | An origin deleted whatever lay in a folder called `drafts` |
+| [origin_never_serves_a_disk_that_is_mounted_late](bugs/origin_never_serves_a_disk_that_is_mounted_late.md) | An origin with two folders never served a disk that was mounted late |
 | [origin_on_an_unmounted_disk_confirms_publishes](bugs/origin_on_an_unmounted_disk_confirms_publishes.md) | The own origin served an empty folder in place of its disk |
 | [origin_rot_then_last_copy_evicted](bugs/origin_rot_then_last_copy_evicted.md) | Rot at the origin cost the last good copy |
 | [origin_serves_what_it_cannot_open](bugs/origin_serves_what_it_cannot_open.md) | The own origin confirmed an object that it could no longer open |
+| [origin_skips_buffered_bytes_on_python_3_14](bugs/origin_skips_buffered_bytes_on_python_3_14.md) | On Python 3.14, an origin without TLS skipped part of a request's body |
 | [origins_reader_overran_its_link](bugs/origins_reader_overran_its_link.md) | The origin's reader overran its own link |
-| [every_site_read_every_sites_list](bugs/every_site_read_every_sites_list.md) | Every site downloaded every site's list |
-| [origin_collapsed_under_a_flood](bugs/origin_collapsed_under_a_flood.md) | The own origin collapsed under a flood of small requests |
-| [judge_missed_a_removed_sites_note](bugs/judge_missed_a_removed_sites_note.md) | The judge of rules missed a removed site's note |
 | [other_scheme_misses_the_origins_options](bugs/other_scheme_misses_the_origins_options.md) | A source in the origin's bucket got none of its options under another scheme |
 | [other_site_calls_a_mended_version_lost](bugs/other_site_calls_a_mended_version_lost.md) | A site called a version lost after another had mended it |
 | [other_site_gives_a_served_name_other_bytes](bugs/other_site_gives_a_served_name_other_bytes.md) | Another site saved other bytes under a name that was being served |
+| [other_sites_word_outranks_found_damage](bugs/other_sites_word_outranks_found_damage.md) | Another site's word let a last copy go although the agent had found the store damaged |
 | [outage_counts_towards_a_circle](bugs/outage_counts_towards_a_circle.md) | The controllers' absence counted as time that a budget and a repair had waited for each other |
 | [outage_is_blamed_on_one_machine](bugs/outage_is_blamed_on_one_machine.md) | After an outage of the origin, `status` told the operator to check a sound machine's credentials |
 | [outgoing_connection_takes_servers_port](bugs/outgoing_connection_takes_servers_port.md) | An outgoing connection took a server's port |
 | [output_under_a_dot_folder_vanishes](bugs/output_under_a_dot_folder_vanishes.md) | An output that a runtime named under a dot folder of `HOME` vanished with its server |
+| [own_home_shows_the_keys_beside_a_program](bugs/own_home_shows_the_keys_beside_a_program.md) | A runtime with its own `HOME` saw the keys beside a program |
 | [own_hosts_file_gets_no_check](bugs/own_hosts_file_gets_no_check.md) | A container with its own /etc/hosts was never checked again |
 | [paddle_checkpoint_is_refused](bugs/paddle_checkpoint_is_refused.md) | A sound PaddlePaddle checkpoint was refused |
+| [param_mounts_another_teams_copy_in_a_container](bugs/param_mounts_another_teams_copy_in_a_container.md) | A param mounted another team's copy in a container |
 | [param_runs_as_code_behind_a_shell_wrapper](bugs/param_runs_as_code_behind_a_shell_wrapper.md) | A param ran as code behind a shell wrapper |
 | [param_runs_as_code_in_a_script](bugs/param_runs_as_code_in_a_script.md) | A param ran as code |
 | [parts_that_fit_are_called_too_large](bugs/parts_that_fit_are_called_too_large.md) | A group whose parts fit was refused with `model_too_large` |
@@ -817,6 +926,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [placed_start_has_no_reason](bugs/placed_start_has_no_reason.md) | A placed start showed no reason for over 10 s |
 | [plain_start_inherits_a_rolled_back_cache](bugs/plain_start_inherits_a_rolled_back_cache.md) | A plain start inherited the cache of a release that a deployment had rolled back |
 | [plain_warm_still_drops_a_larger_keep](bugs/plain_warm_still_drops_a_larger_keep.md) | A plain `warm` during a recovery still dropped a larger `keep` |
+| [plan_misses_the_way_back_after_a_revert](bugs/plan_misses_the_way_back_after_a_revert.md) | After a reverted release, the plan hid the purge of the way back |
 | [planner_keeps_retired_versions](bugs/planner_keeps_retired_versions.md) | The planner kept retired versions that had found no machine |
 | [pod_shows_one_team_anothers_version](bugs/pod_shows_one_team_anothers_version.md) | A Pod's start showed one team another's version |
 | [pods_gpus_are_miscounted](bugs/pods_gpus_are_miscounted.md) | A Pod's renamed GPUs counted against no quota, and a shared claim many times |
@@ -826,10 +936,17 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [priority_on_old_agents_ends_replacement](bugs/priority_on_old_agents_ends_replacement.md) | A priority that old agents could not carry ended replacement |
 | [private_folder_in_a_copy_stops_all_starts](bugs/private_folder_in_a_copy_stops_all_starts.md) | A private folder inside one copy stopped every start on the machine |
 | [program_in_memory_cannot_run](bugs/program_in_memory_cannot_run.md) | A version in memory could not run its programs |
+| [prometheus_password_is_logged](bugs/prometheus_password_is_logged.md) | The bridge logged a password that had a slash |
+| [promoted_mirror_inherits_checks_itself](bugs/promoted_mirror_inherits_checks_itself.md) | A promoted mirror inherits the old origin's `checks_itself` |
+| [promoted_mirror_takes_versions_of_another_region](bugs/promoted_mirror_takes_versions_of_another_region.md) | A promoted mirror takes versions that are bound to another region |
+| [promoted_origin_ignores_its_configuration](bugs/promoted_origin_ignores_its_configuration.md) | After a promotion, the configured origin is ignored |
+| [promotion_trusts_old_records_of_a_mirror](bugs/promotion_trusts_old_records_of_a_mirror.md) | A promotion trusted old records of what a mirror has |
 | [promotion_undoes_the_last_retirements](bugs/promotion_undoes_the_last_retirements.md) | A promotion after the loss of the catalog undid retirements in silence |
 | [proxies_and_firewalls_end_quiet_calls](bugs/proxies_and_firewalls_end_quiet_calls.md) | Proxies held streams back and ended long calls, and firewalls forgot idle connections |
+| [prune_never_frees_the_quota_that_the_file_needs](bugs/prune_never_frees_the_quota_that_the_file_needs.md) | `apply --prune` never reached the deletion that would free a quota |
 | [publish_among_many_deployments_stops_all_writes](bugs/publish_among_many_deployments_stops_all_writes.md) | With many deployments, one publish stopped all writes |
 | [publish_gives_up_before_45_s](bugs/publish_gives_up_before_45_s.md) | A publish gave up on the origin before the promised 45 s |
+| [publish_mixes_two_checkpoints_behind_a_link](bugs/publish_mixes_two_checkpoints_behind_a_link.md) | `publish` saved a mix of two checkpoints when a link was moved and moved back |
 | [publisher_deletes_another_teams_files](bugs/publisher_deletes_another_teams_files.md) | A publisher's pass could delete the bytes of saved versions |
 | [publisher_fails_another_teams_start](bugs/publisher_fails_another_teams_start.md) | A publisher could shadow another team's file with wrong bytes |
 | [publisher_reads_every_teams_weights](bugs/publisher_reads_every_teams_weights.md) | A team's publisher could read every team's weights |
@@ -838,12 +955,20 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [publishers_odd_object_blocks_another_teams_version](bugs/publishers_odd_object_blocks_another_teams_version.md) | An oddly named upload left another team's version unable to start |
 | [publishers_odd_object_breaks_every_purge](bugs/publishers_odd_object_breaks_every_purge.md) | An oddly named upload made every purge fail |
 | [publishes_fail_among_many_names](bugs/publishes_fail_among_many_names.md) | Concurrent publishes failed among sites with many names |
+| [pull_from_a_bucket_refuses_a_named_reader](bugs/pull_from_a_bucket_refuses_a_named_reader.md) | `pull` from a bucket refused a named token with the role `read` |
+| [purge_after_a_promotion_deletes_a_neighbours_version](bugs/purge_after_a_promotion_deletes_a_neighbours_version.md) | After a promotion, a purge deleted a separate cluster's version |
 | [purge_after_a_restore_deletes_a_serving_version](bugs/purge_after_a_restore_deletes_a_serving_version.md) | After a restore, `purge` deleted a version that an unheard machine served |
 | [purge_after_a_restore_takes_a_serving_version](bugs/purge_after_a_restore_takes_a_serving_version.md) | After a restore, a purge took a version that was serving |
+| [purge_after_a_short_rollback_takes_an_absent_sites_version](bugs/purge_after_a_short_rollback_takes_an_absent_sites_version.md) | After a rollback of seconds, a purge deleted what an absent site served |
 | [purge_believes_an_empty_listing](bugs/purge_believes_an_empty_listing.md) | A gateway's page let `purge` delete other versions' data |
 | [purge_cannot_free_a_full_origin](bugs/purge_cannot_free_a_full_origin.md) | `purge` could not free a full origin |
+| [purge_clears_a_shared_file_from_the_mirror](bugs/purge_clears_a_shared_file_from_the_mirror.md) | A purge cleared the mirror's only sound copy of a file that another site's version shared |
 | [purge_deletes_a_claimed_version_with_no_hold](bugs/purge_deletes_a_claimed_version_with_no_hold.md) | A purge deleted the files of another cluster's version that had no hold |
 | [purge_deletes_an_old_clusters_files_unseen](bugs/purge_deletes_an_old_clusters_files_unseen.md) | A purge deleted the files of a cluster of 0.7.0 that had come back after its takeover |
+| [purge_deletes_what_a_site_that_left_uses](bugs/purge_deletes_what_a_site_that_left_uses.md) | A purge deleted the files of a site that had left the fleet during a cut |
+| [purge_in_the_old_origin_deletes_its_other_clusters_version](bugs/purge_in_the_old_origin_deletes_its_other_clusters_version.md) | A purge in an old origin deleted the version of a cluster that still used it |
+| [purge_on_a_refilled_origin_deletes_a_neighbours_version](bugs/purge_on_a_refilled_origin_deletes_a_neighbours_version.md) | After a refill, a purge deleted a separate cluster's version from both stores |
+| [purge_takes_a_guests_version](bugs/purge_takes_a_guests_version.md) | An unforced purge took a version that a guest served |
 | [purge_with_wrong_clock_deletes_new_version](bugs/purge_with_wrong_clock_deletes_new_version.md) | A controller's wrong clock purged a file that had just been saved |
 | [purged_bases_stay_on_disk](bugs/purged_bases_stay_on_disk.md) | Purged versions stayed on the disks beside a version in memory |
 | [purged_copy_blocks_a_start_in_an_outage](bugs/purged_copy_blocks_a_start_in_an_outage.md) | A purged version's copy blocked a start after a restart in an outage |
@@ -852,12 +977,15 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [purged_copy_stays_without_a_controller](bugs/purged_copy_stays_without_a_controller.md) | Without an upgraded controller, a purged version's copy was called the last of a lost one |
 | [purged_delta_stays_after_a_crash](bugs/purged_delta_stays_after_a_crash.md) | A purged version's unfinished delta stayed after a crash |
 | [purged_version_is_said_not_to_be_purged](bugs/purged_version_is_said_not_to_be_purged.md) | A repeated purge said that the version was not purged |
+| [put_back_origin_keeps_a_revoked_token](bugs/put_back_origin_keeps_a_revoked_token.md) | An origin that was put back accepted a revoked token for a day |
 | [put_leaves_the_canary](bugs/put_leaves_the_canary.md) | A `PUT` with `"canary": null` left the canary |
+| [queued_hook_gets_an_old_check](bugs/queued_hook_gets_an_old_check.md) | A hook that waited for its turn ran on an old check |
 | [queued_replica_is_stopped_unasked](bugs/queued_replica_is_stopped_unasked.md) | A queued replica was `stopped` with no request and no reason |
 | [queued_start_fails_while_its_process_lives](bugs/queued_start_fails_while_its_process_lives.md) | A queued start was `failed` while its prestarted process lived |
 | [queued_start_ignores_new_spec](bugs/queued_start_ignores_new_spec.md) | A queued start was placed on a machine that no longer suited it |
 | [queued_start_is_stopped_before_its_process](bugs/queued_start_is_stopped_before_its_process.md) | A queued start was `stopped` while its prestarted process lived |
 | [quick_releases_reach_nobody](bugs/quick_releases_reach_nobody.md) | Reloads that came faster than a drain reached no replica |
+| [quick_rotten_store_beats_the_sound_one](bugs/quick_rotten_store_beats_the_sound_one.md) | A quick store with one wrong byte beats a slow, sound one |
 | [quorum_note_outlasts_its_member](bugs/quorum_note_outlasts_its_member.md) | A note of the quorum could be written after its member had stopped |
 | [ramp_reads_the_origin_again](bugs/ramp_reads_the_origin_again.md) | A ramp of Pods took more than one copy from the origin |
 | [rank_changed_during_the_fetch_mounts_the_old_part](bugs/rank_changed_during_the_fetch_mounts_the_old_part.md) | A Pod that was relabelled during its fetch ran on the old rank's part |
@@ -866,7 +994,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [read_of_the_disk_clears_a_peers_complaint](bugs/read_of_the_disk_clears_a_peers_complaint.md) | A scrub or `verify` cleared a peer's complaint |
 | [read_only_folder_defeats_cache_cap](bugs/read_only_folder_defeats_cache_cap.md) | Without root, a folder's mode defeated the cache cap or the survey |
 | [read_only_home_keeps_the_agent_down](bugs/read_only_home_keeps_the_agent_down.md) | An agent could not restart on a read-only disk |
+| [read_only_origin_is_called_a_loss](bugs/read_only_origin_is_called_a_loss.md) | Rot at a read-only origin is called a loss, although the mirror is intact |
 | [read_only_store_is_not_served](bugs/read_only_store_is_not_served.md) | Weightline's own origin did not serve a disk that had turned read-only |
+| [reads_of_the_origin_piled_up_in_a_busy_agent](bugs/reads_of_the_origin_piled_up_in_a_busy_agent.md) | Reads of the origin piled up in a busy agent |
 | [reason_flaps_while_the_origin_is_away](bugs/reason_flaps_while_the_origin_is_away.md) | While the origin was away, a start's reason kept turning into a wait for a peer |
 | [reason_for_a_stop_dies_with_the_agent](bugs/reason_for_a_stop_dies_with_the_agent.md) | An agent that died before it could report a stop took the reason with it |
 | [reason_quotes_the_harmless_line](bugs/reason_quotes_the_harmless_line.md) | A failure's reason quoted the harmless line |
@@ -877,20 +1007,18 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [recalled_detach_never_unloads](bugs/recalled_detach_never_unloads.md) | A detach that came to light after a restore unloaded nothing |
 | [record_that_cannot_be_loaded_stops_every_leader](bugs/record_that_cannot_be_loaded_stops_every_leader.md) | A record on which the load failed stopped every scheduler |
 | [referee_lets_any_damaged_server_be_stopped](bugs/referee_lets_any_damaged_server_be_stopped.md) | The simulation's referee let an agent stop any server on wrong bytes |
+| [refilled_origin_lets_an_old_disk_open_alone](bugs/refilled_origin_lets_an_old_disk_open_alone.md) | After a refill, a controller's old disk opened the catalog alone |
 | [refusal_hides_a_rolls_claim](bugs/refusal_hides_a_rolls_claim.md) | A refusal said that no GPU was free, while a roll kept one |
-| [refused_purge_takes_effect](bugs/refused_purge_takes_effect.md) | A purge that was refused took effect |
-| [guest_misses_an_outside_purge](bugs/guest_misses_an_outside_purge.md) | A guest showed a deleted version as saved |
-| [restarted_controller_vouches_for_its_former_agents](bugs/restarted_controller_vouches_for_its_former_agents.md) | A restarted controller vouched for its former agents |
-| [team_takes_the_route_of_a_deployment](bugs/team_takes_the_route_of_a_deployment.md) | A team's deployment got the requests of another deployment |
-| [new_lab_meets_a_taken_port](bugs/new_lab_meets_a_taken_port.md) | A new lab failed on a port that it had claimed |
-| [simulation_asked_a_metadata_service](bugs/simulation_asked_a_metadata_service.md) | A simulation asked the cloud's metadata address |
 | [refusal_names_an_allowed_param](bugs/refusal_names_an_allowed_param.md) | A refusal named an allowed param too |
 | [refused_adapter_stops_the_server](bugs/refused_adapter_stops_the_server.md) | An adapter that vLLM refused got the healthy server stopped |
 | [refused_forget_lands_late](bugs/refused_forget_lands_late.md) | A refused `forget` forgot the machine a moment later |
+| [refused_join_blocks_purges_beside_an_absent_site](bugs/refused_join_blocks_purges_beside_an_absent_site.md) | After a refused join, any absent site blocked every retirement for good |
 | [refused_pod_goes_without_events](bugs/refused_pod_goes_without_events.md) | A refused Pod went without events |
+| [refused_purge_takes_effect](bugs/refused_purge_takes_effect.md) | A purge that was refused took effect |
 | [refused_reload_is_blamed_on_an_adapter](bugs/refused_reload_is_blamed_on_an_adapter.md) | A refused reload was blamed on a sound adapter |
 | [refused_restore_follows_a_strangers_promotion](bugs/refused_restore_follows_a_strangers_promotion.md) | A refused restore made a cluster follow its neighbour's promotion |
 | [refused_restore_marks_the_cluster_lost](bugs/refused_restore_marks_the_cluster_lost.md) | A refused restore told the origin that the backup's cluster was lost |
+| [refused_retire_blocks_starts_while_a_mirror_is_down](bugs/refused_retire_blocks_starts_while_a_mirror_is_down.md) | A refused retirement blocked starts for as long as a mirror was down |
 | [refused_retire_lands_late](bugs/refused_retire_lands_late.md) | A refused `retire` retired the version later |
 | [refused_stop_takes_effect](bugs/refused_stop_takes_effect.md) | A refused stop still stopped a lost replica's server |
 | [rejoined_site_retires_for_others](bugs/rejoined_site_retires_for_others.md) | What a removed site retired for itself was retired elsewhere once it had joined again |
@@ -903,6 +1031,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [released_keep_fails_a_start](bugs/released_keep_fails_a_start.md) | A start failed for a kept copy that had just been released |
 | [reload_answers_the_old_name_from_new_weights](bugs/reload_answers_the_old_name_from_new_weights.md) | A reloading vLLM answered for the old version from the new weights |
 | [reload_fails_where_the_store_is_in_view](bugs/reload_fails_where_the_store_is_in_view.md) | A reload stopped an early server whose store lay in an exposed folder |
+| [reload_finds_old_weights_by_name](bugs/reload_finds_old_weights_by_name.md) | A reload could load the old weights by their name on the hub, and be reported as the new version |
 | [reload_keeps_an_adapter_that_no_longer_fits](bugs/reload_keeps_an_adapter_that_no_longer_fits.md) | A reloaded vLLM stayed listed with an adapter that it would refuse |
 | [reload_keeps_the_old_dense_layer](bugs/reload_keeps_the_old_dense_layer.md) | A reloaded embedder kept its old Dense layer |
 | [reload_of_experts_answers_wrongly](bugs/reload_of_experts_answers_wrongly.md) | A reloaded mixture of experts answered with scrambled weights |
@@ -912,6 +1041,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [removed_guest_calls_a_version_unknown](bugs/removed_guest_calls_a_version_unknown.md) | A removed guest called a saved version unknown |
 | [removed_site_forgets_listed_versions](bugs/removed_site_forgets_listed_versions.md) | A removed site called a version unknown that it had just listed |
 | [removed_site_keeps_the_admin_token](bugs/removed_site_keeps_the_admin_token.md) | A removed site's own token was still admin of the site that removed it |
+| [removed_sites_promotion_takes_the_fleet_along](bugs/removed_sites_promotion_takes_the_fleet_along.md) | A removed site's promotion takes the fleet along |
 | [removed_sites_revocation_stops_the_fleets_publisher](bugs/removed_sites_revocation_stops_the_fleets_publisher.md) | A removed site's revocation stopped the fleet's publishers |
 | [renamed_founder_retires_for_all](bugs/renamed_founder_retires_for_all.md) | A founder that had returned under another name spread its own retirements |
 | [renamed_joiner_loses_its_tags](bugs/renamed_joiner_loses_its_tags.md) | A cluster that joined under a new name lost its tags to the fleet's rule |
@@ -935,16 +1065,22 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [replaced_store_stays_open](bugs/replaced_store_stays_open.md) | After the store was replaced, a server could change other pinned copies |
 | [replacement_forgets_settings](bugs/replacement_forgets_settings.md) | A new controller got the settings of `init` |
 | [replacement_machine_is_refused_unseen](bugs/replacement_machine_is_refused_unseen.md) | A new machine with a dead one's name was refused, and only its own log said so |
+| [replacing_a_sole_controller_cuts_off_its_operator](bugs/replacing_a_sole_controller_cuts_off_its_operator.md) | Replacing a sole controller took it out of `cluster.json` while it still served |
 | [reprieved_replica_is_given_no_adapter](bugs/reprieved_replica_is_given_no_adapter.md) | A replica whose stop was called off got no adapter for two minutes |
 | [republished_version_is_lost_by_a_restore](bugs/republished_version_is_lost_by_a_restore.md) | A restore lost versions that had been published again |
 | [rescue_waits_behind_a_plain_warm](bugs/rescue_waits_behind_a_plain_warm.md) | A rescue waited behind a plain `warm`, and missed a deadline |
 | [reservation_stays_on_the_wrong_machine](bugs/reservation_stays_on_the_wrong_machine.md) | A wide replica was passed on the machine that emptied |
 | [resident_copy_on_rotten_disk](bugs/resident_copy_on_rotten_disk.md) | Rot beneath sound pages reached a server |
+| [restart_doubles_a_canary](bugs/restart_doubles_a_canary.md) | A restart doubled a canary |
 | [restart_during_a_stop_falsifies_the_reason](bugs/restart_during_a_stop_falsifies_the_reason.md) | A restart during a stop falsified the reason |
+| [restart_goes_back_to_the_version_before](bugs/restart_goes_back_to_the_version_before.md) | A failing restart brought back the version before |
+| [restart_goes_on_through_a_crash_loop](bugs/restart_goes_on_through_a_crash_loop.md) | A restart stopped sound servers through a crash loop |
+| [restart_is_undone_by_an_adoption](bugs/restart_is_undone_by_an_adoption.md) | An adopted server counted as restarted |
 | [restart_keeps_a_pod_whose_files_are_gone](bugs/restart_keeps_a_pod_whose_files_are_gone.md) | After an agent's restart, a budget kept a Pod whose files had been deleted |
 | [restart_passes_on_a_rolled_back_cache](bugs/restart_passes_on_a_rolled_back_cache.md) | After an agent's restart, new servers got the cache that a rolled-back reload had written to |
 | [restarted_agent_keeps_a_cancelled_deadline](bugs/restarted_agent_keeps_a_cancelled_deadline.md) | A restarted agent stopped its servers for a drain that was called off |
 | [restarted_container_reads_older_rot](bugs/restarted_container_reads_older_rot.md) | A restarted container read rot that was older than its restart |
+| [restarted_controller_vouches_for_its_former_agents](bugs/restarted_controller_vouches_for_its_former_agents.md) | A restarted controller vouched for its former agents |
 | [restarted_peer_serves_a_forgotten_machine](bugs/restarted_peer_serves_a_forgotten_machine.md) | A restarted agent served a forgotten machine |
 | [restore_after_an_upgrade_sets_an_adapter_back](bugs/restore_after_an_upgrade_sets_an_adapter_back.md) | After the upgrade, a restore set an adapter back |
 | [restore_at_a_full_controller_closes_the_catalog](bugs/restore_at_a_full_controller_closes_the_catalog.md) | A restore at a controller with a full disk closed the catalog for a minute |
@@ -958,9 +1094,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restore_doubles_an_adapter_on_trial](bugs/restore_doubles_an_adapter_on_trial.md) | A restore raised an adapter's count for good |
 | [restore_drops_a_revived_machines_replicas](bugs/restore_drops_a_revived_machines_replicas.md) | After a restore, `endpoints` was empty if the replicas' machine was dead in the backup |
 | [restore_drops_kept_copies](bugs/restore_drops_kept_copies.md) | A restore dropped `warm --keep` |
+| [restore_drops_the_limit_of_standbys](bugs/restore_drops_the_limit_of_standbys.md) | A restore set `standby` to 0 beside an agent of 0.8.0 |
 | [restore_finishes_an_import_of_a_retired_version](bugs/restore_finishes_an_import_of_a_retired_version.md) | A restore finished the import of a retired version |
 | [restore_forgets_a_late_import](bugs/restore_forgets_a_late_import.md) | A restored site never imported a version that its adopted deployment served |
 | [restore_forgets_which_certificate_to_refuse](bugs/restore_forgets_which_certificate_to_refuse.md) | After a restore, etcd accepted a replaced controller's certificate |
+| [restore_from_replaced_folders_strands_machines](bugs/restore_from_replaced_folders_strands_machines.md) | A restore on the folder of a replaced controller succeeded, and the machines silently refused it |
 | [restore_hides_the_cause_of_a_loss](bugs/restore_hides_the_cause_of_a_loss.md) | The fault suite missed an operator's word when a restore followed |
 | [restore_ignores_what_a_mirror_knows](bugs/restore_ignores_what_a_mirror_knows.md) | A restore on an emptied origin ignored what the mirror knew |
 | [restore_in_an_upgrade_loads_a_namesakes_adapter](bugs/restore_in_an_upgrade_loads_a_namesakes_adapter.md) | Around an upgrade, a restore loaded a deleted deployment's adapter into its namesake's server |
@@ -984,7 +1122,9 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restore_stops_servers_of_old_drain](bugs/restore_stops_servers_of_old_drain.md) | A restore brought back an old drain |
 | [restore_suspends_a_valid_pass](bugs/restore_suspends_a_valid_pass.md) | One site's restore failed a valid token's upload through another |
 | [restore_swaps_one_replicas_adapter](bugs/restore_swaps_one_replicas_adapter.md) | A restore replaced one replica's adapter with another's |
+| [restore_takes_a_silent_mirror_for_unpromoted](bugs/restore_takes_a_silent_mirror_for_unpromoted.md) | A restore took a silent mirror for one that was never promoted |
 | [restore_trusts_a_rotten_name_record](bugs/restore_trusts_a_rotten_name_record.md) | A restore believed a rotten record of a name |
+| [restore_trusts_an_origin_that_only_a_mirror_filled](bugs/restore_trusts_an_origin_that_only_a_mirror_filled.md) | A restore trusted an origin that only a mirror had filled |
 | [restore_unguards_last_copies](bugs/restore_unguards_last_copies.md) | A restored catalog let unknown copies go |
 | [restore_with_one_replica_out_loses_fleet](bugs/restore_with_one_replica_out_loses_fleet.md) | A restore with one controller out lost every server |
 | [restore_without_the_origin_starts_retired](bugs/restore_without_the_origin_starts_retired.md) | A restore without the origin started retired versions |
@@ -994,21 +1134,28 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restored_origin_never_relearns_revocations](bugs/restored_origin_never_relearns_revocations.md) | An origin that was put back from its backup never learnt the revocations again |
 | [restored_trial_starts_an_old_release](bugs/restored_trial_starts_an_old_release.md) | A restored trial started a release from two rolls ago, which got traffic |
 | [resumed_stream_skips_events](bugs/resumed_stream_skips_events.md) | A stream that resumed inside a large commit missed events |
+| [retain_misses_a_pod_that_is_older_than_its_volume](bugs/retain_misses_a_pod_that_is_older_than_its_volume.md) | A rule purged the version of a Pod that was older than its volume |
+| [retain_purges_a_replaced_pods_version](bugs/retain_purges_a_replaced_pods_version.md) | A Pod with no owner got none of the promised 20 s |
 | [retain_purges_a_running_pods_version](bugs/retain_purges_a_running_pods_version.md) | `retain` purged the version that a Pod served, once its agent was away |
 | [retain_purges_a_waiting_pods_version](bugs/retain_purges_a_waiting_pods_version.md) | `retain` purged the version of a Pod that waited for a node |
+| [retain_purges_a_waiting_pods_version_in_an_absent_site](bugs/retain_purges_a_waiting_pods_version_in_an_absent_site.md) | A rule purged a waiting Pod's version once its site was cut off |
 | [retain_purges_after_a_restore_by_a_slow_clock](bugs/retain_purges_after_a_restore_by_a_slow_clock.md) | After a restore by a slow clock, `retain` purged what a lost deployment needed |
 | [retain_purges_after_a_restore_without_the_origin](bugs/retain_purges_after_a_restore_without_the_origin.md) | After a restore without the origin, `retain` purged what a lost deployment needed |
+| [retain_purges_another_sites_shared_cache](bugs/retain_purges_another_sites_shared_cache.md) | A rule purged the shared cache that a deployment used |
 | [retire_after_a_restore_takes_the_serving_release](bugs/retire_after_a_restore_takes_the_serving_release.md) | After a restore, `retire` took the release that a deployment served |
 | [retire_takes_the_version_of_a_deployment_that_the_backup_lacks](bugs/retire_takes_the_version_of_a_deployment_that_the_backup_lacks.md) | `retire` took the version of a deployment that the backup lacked |
 | [retire_waits_for_a_paused_origin](bugs/retire_waits_for_a_paused_origin.md) | `retire` blamed the catalog for an origin that was away |
+| [retired_version_starts_after_a_rollback](bugs/retired_version_starts_after_a_rollback.md) | After a rollback of the origin, an absent site started a retired version |
 | [retirement_during_a_restore_is_undone](bugs/retirement_during_a_restore_is_undone.md) | A version that was retired while a restore was planned started again |
 | [returning_controller_revives_dead_endpoint](bugs/returning_controller_revives_dead_endpoint.md) | A controller that woke revived a dead machine |
 | [returning_fleet_is_called_silent](bugs/returning_fleet_is_called_silent.md) | Healthy machines were called silent when a whole fleet joined or came back |
 | [returning_holder_is_never_used](bugs/returning_holder_is_never_used.md) | A holder that came back was never used |
 | [revocation_is_lost_with_the_disk](bugs/revocation_is_lost_with_the_disk.md) | A token that was revoked while the origin was away worked again after a restore |
 | [revoke_all_of_none_is_forgotten](bugs/revoke_all_of_none_is_forgotten.md) | `tokens --revoke-all` recorded nothing in a site with no token |
+| [revoke_all_passes_over_a_guests_tokens](bugs/revoke_all_passes_over_a_guests_tokens.md) | `tokens --revoke-all` passed over a guest's tokens |
 | [revoked_source_stays_connected](bugs/revoked_source_stays_connected.md) | A machine went on reading from a peer that had been forgotten |
 | [revoked_token_reads_metrics](bugs/revoked_token_reads_metrics.md) | A revoked token read `/metrics` on a controller that was cut off |
+| [ring_reads_a_disk_that_is_not_verified](bugs/ring_reads_a_disk_that_is_not_verified.md) | With `direct_io = false`, a server read rot through an io_uring |
 | [rival_takes_a_rolls_room](bugs/rival_takes_a_rolls_room.md) | A waiting deployment could still take a roll's room |
 | [roll_counts_a_guest_as_a_source](bugs/roll_counts_a_guest_as_a_source.md) | A roll stopped the only replica because a guest had the lost version |
 | [roll_drops_an_adapter_and_succeeds](bugs/roll_drops_an_adapter_and_succeeds.md) | A roll to a runtime without `on_attach` dropped an adapter, and succeeded |
@@ -1023,6 +1170,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [roll_trades_a_sound_gpu_for_a_broken_machine](bugs/roll_trades_a_sound_gpu_for_a_broken_machine.md) | A roll gave up a sound GPU for room on a broken machine |
 | [rollback_after_an_upgrade_fixes_the_gpus](bugs/rollback_after_an_upgrade_fixes_the_gpus.md) | A rollback to a release that 0.8.0 had left fixed its counts of GPUs and machines |
 | [rollback_forgets_that_gpus_were_given](bugs/rollback_forgets_that_gpus_were_given.md) | A rollback forgot that GPUs had been given |
+| [rollback_in_mid_roll_ignores_min_ready](bugs/rollback_in_mid_roll_ignores_min_ready.md) | A rollback in the middle of a roll ignored `min_ready_s` |
 | [rollback_reaches_another_teams_version](bugs/rollback_reaches_another_teams_version.md) | A team's `rollback` started another team's version |
 | [rollback_skips_the_release_that_served](bugs/rollback_skips_the_release_that_served.md) | `rollback` went back two releases if the deployment was short of its count |
 | [rolled_back_cache_is_inherited_later](bugs/rolled_back_cache_is_inherited_later.md) | A rolled-back release's cache was inherited ten releases later |
@@ -1030,10 +1178,12 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [rot_after_a_read_loses_the_last_copy](bugs/rot_after_a_read_loses_the_last_copy.md) | Rot at the origin within ten minutes of a read lost a last copy |
 | [rot_in_a_large_catalog_repeats_a_start](bugs/rot_in_a_large_catalog_repeats_a_start.md) | In a large catalog, one flipped bit made a retry start its servers again |
 | [rot_in_lasting_retires_a_live_version](bugs/rot_in_lasting_retires_a_live_version.md) | A flipped bit in `lasting.json` retired a live version |
+| [rotated_admin_token_ends_a_publish](bugs/rotated_admin_token_ends_a_publish.md) | Rotating the admin token ended a publish that was under way |
 | [rotating_a_secret_kills_its_servers](bugs/rotating_a_secret_kills_its_servers.md) | Replacing a hidden file killed running servers |
 | [rotation_leaves_the_origin_write_token](bugs/rotation_leaves_the_origin_write_token.md) | The documented rotation left out the origin's write token |
 | [rotten_applied_index_splits_the_catalog](bugs/rotten_applied_index_splits_the_catalog.md) | One flipped bit in etcd's count of applied entries split the catalog |
 | [rotten_key_names_another_record](bugs/rotten_key_names_another_record.md) | A damaged key became that of another record |
+| [rotten_mirror_is_blamed_on_an_absent_origin](bugs/rotten_mirror_is_blamed_on_an_absent_origin.md) | Rot in a mirror is blamed on an origin that is only down |
 | [rotten_record_loses_a_version_at_a_restore](bugs/rotten_record_loses_a_version_at_a_restore.md) | One flipped bit at the origin made a restore lose a saved version |
 | [rotten_revision_keeps_catalog_closed](bugs/rotten_revision_keeps_catalog_closed.md) | A damaged revision number kept the catalog closed |
 | [rotten_twin_passes_the_cap](bugs/rotten_twin_passes_the_cap.md) | The store passed its cap when a resumed copy could not link to a shared file |
@@ -1041,16 +1191,20 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [router_passes_cookies_between_callers](bugs/router_passes_cookies_between_callers.md) | The example router sent one caller's cookie with another's request |
 | [rule_never_lets_go_what_one_site_purged](bugs/rule_never_lets_go_what_one_site_purged.md) | A rule never let go of a tag that one site had purged for itself |
 | [rule_purges_the_last_publish_of_a_tag_that_was_looked_up](bugs/rule_purges_the_last_publish_of_a_tag_that_was_looked_up.md) | `retain` purged a neighbour's tag that had been looked up first and published last |
+| [rule_purges_the_last_usable_tag](bugs/rule_purges_the_last_usable_tag.md) | A rule purged a name's last usable tag |
 | [rule_purges_the_newest_tag](bugs/rule_purges_the_newest_tag.md) | A rule purged the newest tag when another site's clock was ahead |
 | [rule_purges_the_tag_just_published](bugs/rule_purges_the_tag_just_published.md) | `retain` purged the tag that had just been published |
 | [rule_retires_a_tag_in_use](bugs/rule_retires_a_tag_in_use.md) | A rule retired a tag that another site had just started |
+| [rule_stops_while_its_site_is_away](bugs/rule_stops_while_its_site_is_away.md) | A rule of `retain` purged nothing while the site that had set it was away |
 | [runbook_undoes_a_promotion](bugs/runbook_undoes_a_promotion.md) | The restore runbook's `scale` undid a promotion |
 | [running_pods_start_is_queued_for_ever](bugs/running_pods_start_is_queued_for_ever.md) | A running Pod's start stayed queued |
 | [runtimes_are_not_read_again](bugs/runtimes_are_not_read_again.md) | A failed read of the runtimes file was never repeated |
 | [sabotages_missed_and_staging_loop](bugs/sabotages_missed_and_staging_loop.md) | Three sabotages were missed, and a fault run crashed on a link in `staging` |
 | [safetensors_save_in_progress_is_saved](bugs/safetensors_save_in_progress_is_saved.md) | A checkpoint that was still being written was saved as a mix of two |
 | [salvage_gives_up_after_an_outage](bugs/salvage_gives_up_after_an_outage.md) | One outage ended the attempt to make a copy from its remains |
+| [same_port_on_another_address_fails_a_server](bugs/same_port_on_another_address_fails_a_server.md) | A program on the same port of another address got a sound server refused |
 | [same_purge_is_called_a_different_request](bugs/same_purge_is_called_a_different_request.md) | A repeat of a refused purge was called a different request |
+| [save_during_a_promotion_stays_in_the_old_origin](bugs/save_during_a_promotion_stays_in_the_old_origin.md) | A version that is saved during a promotion lies only in the old origin |
 | [save_ignores_unknown_fields](bugs/save_ignores_unknown_fields.md) | A mistyped field saved a version with the wrong GPU count |
 | [save_refused_as_late_is_saved](bugs/save_refused_as_late_is_saved.md) | A save that was refused as late took its name |
 | [saved_version_is_purged_by_an_old_fact](bugs/saved_version_is_purged_by_an_old_fact.md) | A purged name was saved again, and then purged with no request |
@@ -1058,14 +1212,19 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [scaling_in_a_new_cluster_empties_the_endpoints](bugs/scaling_in_a_new_cluster_empties_the_endpoints.md) | In a new cluster, setting a count emptied a deployment's endpoints |
 | [script_output_vanishes_in_home](bugs/script_output_vanishes_in_home.md) | A script's output vanished in `HOME`, and `~/.docker/bin` showed `~/.docker` |
 | [scrub_sticks_on_a_busy_copy](bugs/scrub_sticks_on_a_busy_copy.md) | The scrub never reached some copies |
+| [seaweedfs_looks_rolled_back_to_every_site](bugs/seaweedfs_looks_rolled_back_to_every_site.md) | On SeaweedFS every site took the origin for rolled back |
 | [second_clone_takes_idle_machines_name](bugs/second_clone_takes_idle_machines_name.md) | A machine remembered only its last clone's address |
 | [second_host_takes_a_nodes_name](bugs/second_host_takes_a_nodes_name.md) | A second host took a Node's name during an upgrade |
 | [second_restore_locks_out_the_fleet](bugs/second_restore_locks_out_the_fleet.md) | A second restore in a new cluster, with the origin away, locked out every machine |
 | [second_restore_starts_a_retired_version](bugs/second_restore_starts_a_retired_version.md) | A second restore, or an accepted loss, started retired versions while the origin was away |
+| [second_rollback_goes_to_an_older_release](bugs/second_rollback_goes_to_an_older_release.md) | A second rollback went two releases back |
 | [second_rollback_of_a_canary_goes_back_two](bugs/second_rollback_of_a_canary_goes_back_two.md) | A repeated `rollback` of a canary went back two releases |
 | [secret_behind_a_turned_link_is_readable](bugs/secret_behind_a_turned_link_is_readable.md) | A secret behind a link that was turned stayed readable |
 | [secret_that_becomes_a_link_is_readable](bugs/secret_that_becomes_a_link_is_readable.md) | A hidden file that was replaced by a link could be read under root |
+| [series_without_a_label_is_not_added](bugs/series_without_a_label_is_not_added.md) | The bridge dropped a series with no `deployment` label |
 | [served_version_in_memory_stays_off_a_full_disk](bugs/served_version_in_memory_stays_off_a_full_disk.md) | A version in memory was served with nothing on the disk, beside idle copies |
+| [server_can_use_other_starts_gpus](bugs/server_can_use_other_starts_gpus.md) | A server could use every GPU of its machine |
+| [server_changes_the_script_of_another_teams_server](bugs/server_changes_the_script_of_another_teams_server.md) | One team's server changed the script that another's ran |
 | [server_keeps_deleted_shared_memory](bugs/server_keeps_deleted_shared_memory.md) | A server kept deleted shared memory allocated |
 | [server_reads_the_hubs_token](bugs/server_reads_the_hubs_token.md) | A team's server read the agent user's token for the hub |
 | [server_reads_the_join_token_file](bugs/server_reads_the_join_token_file.md) | Servers could read the join token |
@@ -1075,19 +1234,24 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [servers_of_no_team_share_models_code](bugs/servers_of_no_team_share_models_code.md) | One model's code ran in another model's server |
 | [servers_read_a_controllers_keys](bugs/servers_read_a_controllers_keys.md) | Servers could read the keys of a controller on their host |
 | [servers_share_the_agents_caches](bugs/servers_share_the_agents_caches.md) | One team's server left code that another team's server ran |
+| [set_back_store_loses_marks](bugs/set_back_store_loses_marks.md) | A store that was set back let a purge take an absent site's version |
 | [settled_before_last_good](bugs/settled_before_last_good.md) | A wait returned before its release was the one to go back to |
 | [seven_of_eight_ranks_are_saved](bugs/seven_of_eight_ranks_are_saved.md) | Seven of eight ranks were saved |
+| [shared_caches_beside_their_neighbours](bugs/shared_caches_beside_their_neighbours.md) | A shared cache could not be shared again, went to too many sites, and could fail a start |
 | [shared_gpus_escape_a_quota](bugs/shared_gpus_escape_a_quota.md) | MIG devices escaped a quota |
 | [short_life_cuts_a_trial](bugs/short_life_cuts_a_trial.md) | A short life after long ones, or a change of leader, cut a trial short |
 | [short_silence_takes_a_rolling_groups_room](bugs/short_silence_takes_a_rolling_groups_room.md) | A silence of seconds gave a rolling group's GPUs away |
 | [shown_halt_is_lifted_without_evidence](bugs/shown_halt_is_lifted_without_evidence.md) | A shown halt was lifted by `retire --force` or by set-aside machines |
+| [silent_connections_shut_the_origin](bugs/silent_connections_shut_the_origin.md) | Connections that sent nothing kept machines from the own origin |
 | [silent_member_ends_a_serving_group](bugs/silent_member_ends_a_serving_group.md) | A serving group was ended with no drain when one member's agent was away |
 | [silent_node_without_gpus_blocks_every_quota](bugs/silent_node_without_gpus_blocks_every_quota.md) | After a restore, a silent node with no GPUs stopped every team |
 | [silent_origin_delays_a_failed_publish](bugs/silent_origin_delays_a_failed_publish.md) | A silent origin failed a publish later than promised |
+| [simulation_asked_a_metadata_service](bugs/simulation_asked_a_metadata_service.md) | A simulation asked the cloud's metadata address |
 | [simulation_asks_the_metadata_address](bugs/simulation_asks_the_metadata_address.md) | The simulation of promotions asked the cloud's metadata address |
 | [site_evicts_on_unread_custodians](bugs/site_evicts_on_unread_custodians.md) | A site evicted the only sound copy on the word of three unread custodians |
 | [site_is_removed_unheard](bugs/site_is_removed_unheard.md) | `site remove` lost what only that site knew |
 | [site_takeover_lets_retain_purge](bugs/site_takeover_lets_retain_purge.md) | A site's takeover let `retain` purge what it kept and served |
+| [site_that_returns_as_a_guest_keeps_a_revoked_token](bugs/site_that_returns_as_a_guest_keeps_a_revoked_token.md) | A site that returned as a guest kept a token that the fleet had revoked |
 | [sites_share_the_origin_whatever_their_priorities](bugs/sites_share_the_origin_whatever_their_priorities.md) | Sites shared the origin evenly, whatever their priorities |
 | [skipped_commit_hides_behind_an_alarm](bugs/skipped_commit_hides_behind_an_alarm.md) | A skipped commit went unnoticed beside a full quota or a staged commit |
 | [slice_with_status_200_is_blamed_on_the_source](bugs/slice_with_status_200_is_blamed_on_the_source.md) | A slice with the status 200 was blamed on a changed file |
@@ -1106,12 +1270,14 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [slow_origin_never_proves_a_copy](bugs/slow_origin_never_proves_a_copy.md) | The origin's proof never ended below 1.1 MB/s |
 | [slow_publishers_sound_copy_ranks_last](bugs/slow_publishers_sound_copy_ranks_last.md) | A new version's first start failed on a rotten file, beside a sound one |
 | [slow_read_shows_a_dead_server](bugs/slow_read_shows_a_dead_server.md) | A read that waited for another site showed a dead server as well |
+| [slow_readers_fill_the_origins_memory](bugs/slow_readers_fill_the_origins_memory.md) | Each slow reader cost the own origin 8 MiB |
 | [slow_rebuilder_holds_up_a_start](bugs/slow_rebuilder_holds_up_a_start.md) | A rebuild from a slow disk held up starts on sound machines |
 | [slow_restart_fails_the_test_of_a_hung_server](bugs/slow_restart_fails_the_test_of_a_hung_server.md) | A slow restart failed the test of a hung server |
 | [slow_share_stops_every_opening](bugs/slow_share_stops_every_opening.md) | Vetting whole mounts stopped a root server on a slow share, and refused it ordinary files |
-| [small_twin_ties_down_another_copy](bugs/small_twin_ties_down_another_copy.md) | A release in memory leased any older copy that had the same small file |
+| [slow_standby_refuses_a_burst](bugs/slow_standby_refuses_a_burst.md) | A standby that was slow to exit had a burst refused |
 | [small_deployment_never_rolls_back](bugs/small_deployment_never_rolls_back.md) | A small deployment was never rolled back |
 | [small_part_takes_the_large_parts_machine](bugs/small_part_takes_the_large_parts_machine.md) | A group that fits was refused with `no_disk_space` |
+| [small_twin_ties_down_another_copy](bugs/small_twin_ties_down_another_copy.md) | A release in memory leased any older copy that had the same small file |
 | [sole_controller_misses_a_promotion](bugs/sole_controller_misses_a_promotion.md) | Open: a site's only controller that is down during a promotion stays closed |
 | [sole_controller_opens_on_an_old_folder](bugs/sole_controller_opens_on_an_old_folder.md) | A sole controller took writes on a folder from before its cluster grew |
 | [sound_adapter_fails_in_step_with_a_bad_one](bugs/sound_adapter_fails_in_step_with_a_bad_one.md) | A sound adapter failed for ever in step with a bad one |
@@ -1125,6 +1291,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [source_token_goes_with_the_origins_keys](bugs/source_token_goes_with_the_origins_keys.md) | A source's session token was sent with the origin's keys |
 | [source_url_with_a_lost_part](bugs/source_url_with_a_lost_part.md) | A source's URL that had lost a part meant another source |
 | [source_variables_break_the_origin](bugs/source_variables_break_the_origin.md) | The variables for a source also applied to the origin |
+| [spare_volume_gets_a_pods_version_purged](bugs/spare_volume_gets_a_pods_version_purged.md) | A spare PersistentVolume displaced the bound one |
 | [spares_took_a_bursts_marks_away](bugs/spares_took_a_bursts_marks_away.md) | A burst's spare receivers took its marks away |
 | [spent_body_key_gives_up_nothing](bugs/spent_body_key_gives_up_nothing.md) | A deployment's write whose own key is spent gives up no other call |
 | [spent_head_start_holds_up_other_sites](bugs/spent_head_start_holds_up_other_sites.md) | A spent head start held up other sites |
@@ -1139,10 +1306,17 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [stand_ins_take_a_rolling_groups_room](bugs/stand_ins_take_a_rolling_groups_room.md) | A roll to groups started and stopped stand-ins without end |
 | [standby_drops_healthy_endpoints](bugs/standby_drops_healthy_endpoints.md) | A controller with a broken link called healthy replicas silent |
 | [standby_hides_the_room_that_a_roll_frees](bugs/standby_hides_the_room_that_a_roll_frees.md) | A standby hid the disk room that a roll had freed |
+| [standby_keeps_taking_back_the_disk_room](bugs/standby_keeps_taking_back_the_disk_room.md) | A new standby kept taking back the disk room |
+| [standby_keeps_trying_a_bad_gpu](bugs/standby_keeps_trying_a_bad_gpu.md) | Every standby was launched on the same bad GPU |
 | [standby_locks_out_its_agents](bugs/standby_locks_out_its_agents.md) | A standby cluster locked out the agents that had enrolled in it |
+| [standbys_attachment_refuses_a_start](bugs/standbys_attachment_refuses_a_start.md) | A standby's attachment had a start refused |
 | [standbys_disk_room](bugs/standbys_disk_room.md) | Standbys kept their disk room from the wrong copies |
+| [standbys_put_every_replica_on_one_machine](bugs/standbys_put_every_replica_on_one_machine.md) | Standbys put all replicas on one machine |
 | [standing_down_drains_too_briefly](bugs/standing_down_drains_too_briefly.md) | A slow commit shortened the drain before a replica stood by |
 | [start_and_stop_wait_in_silence](bugs/start_and_stop_wait_in_silence.md) | `start` and `stop --wait` waited in silence |
+| [start_circles_among_full_machines](bugs/start_circles_among_full_machines.md) | A start circled among full machines and never ran |
+| [start_during_a_warming_reads_older_rot](bugs/start_during_a_warming_reads_older_rot.md) | A start that joined a fetch read rot from before its request |
+| [start_during_a_write_back_meets_older_rot](bugs/start_during_a_write_back_meets_older_rot.md) | A server was moved from its private copy onto a disk that nobody had read |
 | [start_during_warming_stalls](bugs/start_during_warming_stalls.md) | A start that arrived during warming stalled |
 | [start_ends_before_its_prestarted_process](bugs/start_ends_before_its_prestarted_process.md) | A start was `stopped` while its prestarted process lived |
 | [start_fails_as_its_holder_returns](bugs/start_fails_as_its_holder_returns.md) | A start failed with `origin_changed` just as its version's only holder returned |
@@ -1191,16 +1365,24 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [stuck_start_across_a_restore](bugs/stuck_start_across_a_restore.md) | The checker took a restored start for a stuck one |
 | [stuck_worker_is_never_replaced](bugs/stuck_worker_is_never_replaced.md) | A replica with a stuck worker was never replaced |
 | [successor_cannot_be_replaced](bugs/successor_cannot_be_replaced.md) | A mistyped or dead successor could not be corrected |
+| [successor_of_a_dead_sole_controller_is_a_new_cluster](bugs/successor_of_a_dead_sole_controller_is_a_new_cluster.md) | The successor of a sole controller that had died opened as another cluster |
+| [successor_says_that_the_only_copy_can_go](bugs/successor_says_that_the_only_copy_can_go.md) | A sole controller's successor gave the sign to erase it before it had the catalog |
 | [swapped_folder_shows_until_covered](bugs/swapped_folder_shows_until_covered.md) | A folder that took a hidden name showed until it was covered |
+| [sys_is_writable_for_servers](bugs/sys_is_writable_for_servers.md) | `/sys` was writable for a root agent's servers |
 | [taint_lifted_on_the_old_hosts_word](bugs/taint_lifted_on_the_old_hosts_word.md) | A new host's taint was removed because the old host's agent answered |
+| [takeover_ignores_what_the_mirror_knows](bugs/takeover_ignores_what_the_mirror_knows.md) | A takeover ignores the mirror's records |
+| [takeover_leaves_the_mirror_with_the_lost_keys](bugs/takeover_leaves_the_mirror_with_the_lost_keys.md) | A takeover left a further origin with the lost cluster's keys |
 | [takeover_locks_other_sites_out](bugs/takeover_locks_other_sites_out.md) | The takeover runbook locked the other sites out of Weightline's own origin |
 | [takeover_purges_the_old_clusters_files](bugs/takeover_purges_the_old_clusters_files.md) | A cluster that had taken over purged the files of the old one, which was back at work |
 | [takeover_stops_a_group_that_enrols_slowly](bugs/takeover_stops_a_group_that_enrols_slowly.md) | A takeover stopped groups whose machines had yet to enrol again |
 | [team_is_told_other_deployments_names](bugs/team_is_told_other_deployments_names.md) | A team was told the names of deployments of no team |
+| [team_takes_the_route_of_a_deployment](bugs/team_takes_the_route_of_a_deployment.md) | A team's deployment got the requests of another deployment |
+| [teams_apply_purges_a_shared_version](bugs/teams_apply_purges_a_shared_version.md) | A team's `apply` let a rule purge a shared version that it was moving |
 | [teams_dry_run_passes_a_forbidden_name](bugs/teams_dry_run_passes_a_forbidden_name.md) | A team's dry run passed a name that it may not publish |
 | [teams_stop_misses_replicas_in_a_guest](bugs/teams_stop_misses_replicas_in_a_guest.md) | A team's stop by version stopped nothing in a guest |
 | [test_bucket_loses_its_port](bugs/test_bucket_loses_its_port.md) | The tests' S3 server lost one of its ports |
 | [test_counts_a_hedge_as_a_restart](bugs/test_counts_a_hedge_as_a_restart.md) | A test took a repeated request for a fetch that began again |
+| [test_of_moved_pages_let_them_leave](bugs/test_of_moved_pages_let_them_leave.md) | The test of pages that were only moved did not keep them in memory |
 | [test_starts_on_a_restarting_agent](bugs/test_starts_on_a_restarting_agent.md) | A test started a server while its only agent was registering |
 | [theft_steps_leave_named_tokens](bugs/theft_steps_leave_named_tokens.md) | The steps after a theft left a named admin token working |
 | [threads_publishing_in_place_crash](bugs/threads_publishing_in_place_crash.md) | Threads that shared a client crashed, and so did `wait` after `forget` |
@@ -1244,11 +1426,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [unfinished_download_in_an_image_is_saved](bugs/unfinished_download_in_an_image_is_saved.md) | An unfinished download was saved with no weights, once it was in an image or a bucket |
 | [unfinished_hub_download_is_saved](bugs/unfinished_hub_download_is_saved.md) | A folder that Hugging Face's downloader was still filling was saved |
 | [unfinished_rclone_copy_is_saved](bugs/unfinished_rclone_copy_is_saved.md) | A copy that rclone had not finished was saved |
+| [unfinished_requests_fill_the_origins_memory](bugs/unfinished_requests_fill_the_origins_memory.md) | Unfinished headers filled the own origin's memory |
 | [unfinished_snapshot_in_an_image_is_saved](bugs/unfinished_snapshot_in_an_image_is_saved.md) | An unfinished snapshot in an image or a bucket was saved with no weights |
 | [ungathered_shards_are_saved](bugs/ungathered_shards_are_saved.md) | A model that was not gathered passed in shards, or with whole norms |
 | [unit_cannot_read_the_boards_uuid](bugs/unit_cannot_read_the_boards_uuid.md) | Under the unit, a machine with bonded cards was refused after a reboot |
 | [unlabelled_node_loses_its_name](bugs/unlabelled_node_loses_its_name.md) | A second host could take the name of a Node that had enrolled under 0.5.0 |
 | [unlistable_copy_stops_all_starts](bugs/unlistable_copy_stops_all_starts.md) | One copy whose folder could not be listed failed the machine's other starts |
+| [unnoticed_rollback_deletes_the_earlier_backups](bugs/unnoticed_rollback_deletes_the_earlier_backups.md) | A rollback that the catalog has overtaken deletes the backups from before it |
 | [unread_endpoint_streams_fill_memory](bugs/unread_endpoint_streams_fill_memory.md) | Unread streams of endpoints filled a controller's memory |
 | [unread_replies_hold_memory](bugs/unread_replies_hold_memory.md) | Callers that did not read a long list filled a controller's memory |
 | [unreadable_note_fails_a_publish](bugs/unreadable_note_fails_a_publish.md) | A hidden note that could not be read failed the publish, whatever the options |
@@ -1261,6 +1445,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [unwitting_removed_site_purges_for_all](bugs/unwitting_removed_site_purges_for_all.md) | What a removed site purged before it had heard of its removal was purged in the whole fleet |
 | [update_guard_reads_a_frozen_budget_after_a_reinstall](bugs/update_guard_reads_a_frozen_budget_after_a_reinstall.md) | After a reinstall or a rollback, the guard of updates judged by a frozen budget |
 | [upgrade_breaks_keys](bugs/upgrade_breaks_keys.md) | After the upgrade from 0.8.0, a retry under an earlier key got 409 |
+| [upgrade_closes_idle_gpus_among_unlike_cards](bugs/upgrade_closes_idle_gpus_among_unlike_cards.md) | After an upgrade, one server closed all idle GPUs among unlike cards |
 | [upgrade_drops_a_revocation_of_a_cut](bugs/upgrade_drops_a_revocation_of_a_cut.md) | A revocation by 0.7.0 missed a rotated token after the upgrade |
 | [upgrade_hands_out_refused_origin_token](bugs/upgrade_hands_out_refused_origin_token.md) | In an upgrade an agent got a token that the old origin refuses |
 | [upgrade_moves_etcd_too_early](bugs/upgrade_moves_etcd_too_early.md) | In an upgrade one controller moved to etcd 3.5 alone |
@@ -1270,21 +1455,25 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [url_source_mixes_checkpoints](bugs/url_source_mixes_checkpoints.md) | A source that changed during a publish was saved as a mix |
 | [used_bytes_pass_the_cap_in_pods_fault_run](bugs/used_bytes_pass_the_cap_in_pods_fault_run.md) | A machine reported more used bytes than its cap |
 | [valid_token_gets_401_after_a_restart](bugs/valid_token_gets_401_after_a_restart.md) | A restarting controller answered 401 to a valid token |
+| [verify_blames_the_signature_for_rot](bugs/verify_blames_the_signature_for_rot.md) | `verify --signed-by` takes rot for a forgery |
 | [verify_calls_a_slow_disk_hung](bugs/verify_calls_a_slow_disk_hung.md) | `verify` took a slow disk for one that hangs |
 | [verify_hangs_after_an_agents_restart](bugs/verify_hangs_after_an_agents_restart.md) | `verify` hung if its agent came back to the same controller |
 | [verify_holds_up_a_warm_start](bugs/verify_holds_up_a_warm_start.md) | A warm start waited for the whole of a `verify` of its copy |
 | [verify_misses_rot_under_mapping_server](bugs/verify_misses_rot_under_mapping_server.md) | `verify` called a copy sound without reading its disk |
 | [verify_never_ends_on_a_hung_disk](bugs/verify_never_ends_on_a_hung_disk.md) | One machine's hung disk kept `verify` from ending |
 | [verify_omits_a_bucket_that_failed](bugs/verify_omits_a_bucket_that_failed.md) | `verify` did not mention a bucket that failed, if it found damage elsewhere |
+| [verify_passes_a_mirror_that_it_never_read](bugs/verify_passes_a_mirror_that_it_never_read.md) | `verify` passes a mirror that it could not read |
 | [verify_reads_another_disk_than_the_server](bugs/verify_reads_another_disk_than_the_server.md) | `verify` passed a machine whose replica read wrong bytes from a former store |
 | [verify_skips_a_copy_with_a_stray_file](bugs/verify_skips_a_copy_with_a_stray_file.md) | `verify` did not ask a machine whose serving copy was withdrawn |
 | [verify_skips_the_disk_of_a_kept_version](bugs/verify_skips_the_disk_of_a_kept_version.md) | `verify` did not read the disk's copy of a kept version in memory |
+| [verify_skips_the_mirror_in_other_sites](bugs/verify_skips_the_mirror_in_other_sites.md) | `verify` passes a rotten mirror in every site but the first |
 | [version_counts_dead_copies](bugs/version_counts_dead_copies.md) | A version showed copies that were all on dead machines |
 | [vllm_group_meets_on_loopback](bugs/vllm_group_meets_on_loopback.md) | `vllm-group` could not start on machines whose own name is 127.0.1.1 |
 | [vm_clone_passes_for_a_reboot](bugs/vm_clone_passes_for_a_reboot.md) | A virtual machine's clone passed for its reboot |
 | [wait_fails_for_a_roll_that_another_site_feeds](bugs/wait_fails_for_a_roll_that_another_site_feeds.md) | `scale --wait` failed for a roll that another site fed |
 | [wait_fails_on_a_past_crash_loop](bugs/wait_fails_on_a_past_crash_loop.md) | `scale --wait` failed with a crash loop that was over |
 | [wait_fails_on_past_failures](bugs/wait_fails_on_past_failures.md) | `scale --wait` failed at once on failures that were long over |
+| [wait_never_ends_beside_an_autoscaler](bugs/wait_never_ends_beside_an_autoscaler.md) | `--wait` never returned beside an autoscaler that was quicker than the drain period |
 | [wait_succeeds_after_its_group_size_was_undone](bugs/wait_succeeds_after_its_group_size_was_undone.md) | A wait succeeded after its group size was undone |
 | [wait_succeeds_for_another_release](bugs/wait_succeeds_for_another_release.md) | A deployment write's reply showed another writer's state |
 | [waiting_start_counts_as_under_way](bugs/waiting_start_counts_as_under_way.md) | A comparison in the gate controller's evictions was always true |
@@ -1292,7 +1481,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [warm_makes_eviction_alphabetical](bugs/warm_makes_eviction_alphabetical.md) | Beside a warmed copy, a machine evicted by name |
 | [warmed_copy_is_evicted_first](bugs/warmed_copy_is_evicted_first.md) | A warmed copy was evicted before an idle one in custody |
 | [well_origin_is_called_unavailable](bugs/well_origin_is_called_unavailable.md) | A start was told `origin_unavailable` during a long look at a well origin |
+| [well_replica_stays_in_doubt](bugs/well_replica_stays_in_doubt.md) | One controller called a well replica silent for good |
+| [wide_canary_stops_the_standbys](bugs/wide_canary_stops_the_standbys.md) | A wide canary stopped the good release's standbys |
 | [winner_fails_after_its_losers_were_stopped](bugs/winner_fails_after_its_losers_were_stopped.md) | A winner failed as stalled once its losers had been stopped |
+| [withdrawn_checks_itself_comes_back](bugs/withdrawn_checks_itself_comes_back.md) | An agent's renewal undid a withdrawn `checks_itself`, and a last copy went beside rot |
 | [withdrawn_join_token_works_again](bugs/withdrawn_join_token_works_again.md) | A withdrawn token came back after a slip, or outlived a failed read |
 | [withdrawn_rule_purges_after_a_sites_loss](bugs/withdrawn_rule_purges_after_a_sites_loss.md) | A withdrawn rule went on purging after the site that had taken the withdrawal was removed |
 | [withdrawn_rule_returns_and_purges](bugs/withdrawn_rule_returns_and_purges.md) | A withdrawn rule came back and purged |

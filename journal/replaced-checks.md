@@ -174,3 +174,37 @@ A further model, which wrote none of these four changes, read each against its p
 
 The judge of storms is too strict in one case. If a cut heals and an agent finds rot under a `lost` replica before that is adopted, it rightly stops the server. The referee counts the server as one that was
 told to stop, so the judge does not excuse it. That can raise a false alarm on a new seed, but hides no fault, so it was left alone.
+
+## Scripts that were replaced after 0.9.0
+
+A model that wrote none of the replacements read each one.
+
+| Script | What changed | Replacement |
+|---|---|---|
+| `backlog_stops_retain_while_a_site_is_away` | It demands a purge while a site is away, and a purge now [waits for every site](standing-consents.md) | `a_rule_takes_a_backlog_although_some_site_is_always_away`. **It is weaker:** it has 150 tags and no mirror, where the script has 300 and a mirror. The script itself purged all once the cut was healed |
+| `far_site_never_purges_beside_an_absent_site` | The same | `a_purge_stands_until_the_last_site_has_been_heard`. **It is weaker,** since no site in it is far from the stores. The script passed with a heal added |
+| `refused_join_blocks_purges_beside_an_absent_site` | The same | `a_retirement_stands_and_acts_wherever_it_is_heard`. **It is weaker,** since it has no refused join. The script passed with a heal added |
+| `seaweedfs_looks_rolled_back_to_every_site` | The same | That story, and the listing's case in `test_bucket_contract.py`. Together they are as strict |
+| The control of `save_during_a_promotion_stays_in_the_old_origin` | It promotes while a site reaches the origin, which is [now refused](voted-promotions.md) | Four stories in which the origin returns at each step of the vote. They are stricter |
+| `unkillable_server` | Its runtime names a file on a dead FUSE mount, so the launch waits | A copy that lists the mount under `expose` passed. Not yet checked by another |
+
+## Tests that changed after 0.9.0
+
+Three models that wrote none of these changes read them. Those that only add cases or follow a new name are left out.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `test_priorities`, on a small fleet | Its limit rose from 1.15 to 1.65 floors, and it has a new case for stores that are read whole | **It is looser,** and fitted to the cost of [evicting on no look](no-eviction-on-a-look.md) |
+| `test_costs`, `test_custody` | A copy beside a custodian needs a proof, and no longer a look | They hold, since the look was the bug |
+| `test_bounds`, on memory | Nothing, but a holder now admits 3,072 connections | **It proves less,** since it opens 96 |
+| `test_allow_list`, `test_ordinary_runtimes` | A mount is exposed, and a script's write became a read | They follow [the new rule](only-settings-give.md) |
+| `test_gpu_names`, `test_direct_reads` | GPUs are numbered as Docker does, and the ring is uvloop's | They hold |
+| `test_page_locks`, on moved pages | It holds the pages, and no longer trusts the kernel to keep them | It holds. The lock and the check for rot are the same |
+| `test_chart_upgrade`, on plain mounts | It was deleted with those mounts | It alone showed that an earlier Pod is kept from rot, which a new test now shows |
+| The stories of absences | Those about usage markers went | **They were weaker in two places.** A retirement after a consent has its story now. No story has a promotion while a request stands |
+| The simulations of losses and promotions | They excuse less | They are stricter |
+| `test_drills`, `test_damage`, `test_store`, the simulation of setbacks | They wait for more of the set-up, or spoil other bytes | They are as strict |
+| The download of etcd | Any later patch of 3.5 passes | It is looser on purpose, since users get Debian's newest |
+| The judge of rollouts | A second rollback must undo the first, even if that release has not served | Not yet checked by another |
+| `test_restoring`, on a replaced release | It waits for the rolls before it stops their machine | Not yet checked by another. Otherwise the second machine could rightly finish a roll before the restore |
+| `test_https` | It holds its ports until the controller has them | Not yet checked by another. No assertion changed |
