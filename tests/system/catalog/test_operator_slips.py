@@ -177,4 +177,4 @@ def test_a_replacement_that_was_cut_short_is_finished_by_repeating_it() -> None:
             "catalog", "replace", "cO", real.host("c1"), "--dir", real.setup, "--cluster", before
         )
         assert "no controller is called 'cO'" in mistyped.stderr
-        assert json.loads(file.read_text())["api"] == [f"https://{real.host('c1')}:7401"]
+        assert json.loads(file.read_text())["api"] == [f"https://{real.host(c)}:7401" for c in ("c1", "c0")]
