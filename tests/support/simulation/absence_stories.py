@@ -424,6 +424,8 @@ async def an_askers_old_disk_revives_no_consent_that_was_given_back(w: Absences)
     await asyncio.sleep(QUIET_S)
     catalog = w.a.disks.snapshot()
     lists = {path: path.read_bytes() for path in w.a.folder.glob("*/lasting.json")}
+    for site in "bc":  # Or they would hear that the proposal has ended, and say so.
+        w.fleet.cut(site)
     await w.deploy(w.e, old)
     await asyncio.sleep(QUIET_S)
     w.a.kill()
