@@ -209,6 +209,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [lab-sites](lab-sites.md) | Narrow, long links between sites without root, and what a site costs | |
 | [cutting-links](cutting-links.md) | Partitions and crashes without root | Where the nodes read the switch, by stand-ins |
 | [manual-from-the-code](manual-from-the-code.md) | Generating the reference, and running the commands of the runbooks | |
+| [suspected-faults](suspected-faults.md) | Faults that were read in the code, and have yet to be shown | |
 
 ## Faults of 0.7.0
 
