@@ -1252,6 +1252,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [site_evicts_on_unread_custodians](bugs/site_evicts_on_unread_custodians.md) | A site evicted the only sound copy on the word of three unread custodians |
 | [site_is_removed_unheard](bugs/site_is_removed_unheard.md) | `site remove` lost what only that site knew |
 | [site_takeover_lets_retain_purge](bugs/site_takeover_lets_retain_purge.md) | A site's takeover let `retain` purge what it kept and served |
+| [site_that_missed_a_purge_spares_its_files](bugs/site_that_missed_a_purge_spares_its_files.md) | A site that had missed a purge kept its files at the origin |
 | [site_that_returns_as_a_guest_keeps_a_revoked_token](bugs/site_that_returns_as_a_guest_keeps_a_revoked_token.md) | A site that returned as a guest kept a token that the fleet had revoked |
 | [sites_share_the_origin_whatever_their_priorities](bugs/sites_share_the_origin_whatever_their_priorities.md) | Sites shared the origin evenly, whatever their priorities |
 | [skipped_commit_hides_behind_an_alarm](bugs/skipped_commit_hides_behind_an_alarm.md) | A skipped commit went unnoticed beside a full quota or a staged commit |

@@ -227,7 +227,8 @@ async def _clear(core: Purger, purged: Sequence[Version], force: bool, consentin
     if core.names.are_shared:
         # The origin may have lost the holds of other sites' versions.
         files = tuple(file for manifest in manifests for file in manifest.files)
-        uses = await core.shared_files.uses_of(frozenset(file.sha256 for file in files), files)
+        unaware = {name for name, site in core.sites.others().items() if member_of(site) in consenting.absent}
+        uses = await core.shared_files.uses_of(frozenset(file.sha256 for file in files), files, unaware)
         others += [replace(first, version="", files=each.needed) for each in uses]
     await core.stores.find_promotion(core.mirrors.in_use)
     with core.promotion.one_origin(deleting=True):

@@ -2,6 +2,7 @@
 
 import asyncio
 from array import array
+from collections.abc import Container
 from functools import cache
 
 from weightline.controller.sessions.holders import FileUses, Holders
@@ -38,9 +39,15 @@ class SharedFiles:
         self._reading = asyncio.Lock()
         sites.serve(USES, self._answer)
 
-    async def uses_of(self, hashes: frozenset[str], files: tuple[FileEntry, ...]) -> list[FileUses]:
-        """`files` are the purged version's. It raises if both the origin and some site are away."""
-        answers, me = await self._asking(hashes), self._sites.me
+    async def uses_of(
+        self, hashes: frozenset[str], files: tuple[FileEntry, ...], unaware: Container[str] = ()
+    ) -> list[FileUses]:
+        """`files` are the purged version's. It raises if both the origin and some site are away.
+
+        The `unaware` sites count as away, since they would answer that this very version needs them.
+        """
+        answers = {site: each for site, each in (await self._asking(hashes)).items() if site not in unaware}
+        me = self._sites.me
         if answers.keys() >= set(nearest_trusted(self._sites)) and not (me and me.removed):
             return list(answers.values())
         known = self._catalog.state.sites
