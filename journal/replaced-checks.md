@@ -208,3 +208,5 @@ Three models that wrote none of these changes read them. Those that only add cas
 | The judge of rollouts | A second rollback must undo the first, even if that release has not served | Not yet checked by another |
 | `test_restoring`, on a replaced release | It waits for the rolls before it stops their machine | Not yet checked by another. Otherwise the second machine could rightly finish a roll before the restore |
 | `test_https` | It holds its ports until the controller has them | Not yet checked by another. No assertion changed |
+| `RealCluster.await_ready` | Its client waits as long as the helper does, and no longer 9 s | Not yet checked by another. Two tests of the kubelet call it as a controller's process starts, and on a busy host each once ran out of a time that is shorter than the promised 15 s |
+| `test_operator_slips`, on a replacement that was cut short | It expects a sole controller in `cluster.json` beside its successor | Not yet checked by another. It had demanded [the bug](bugs/replacing_a_sole_controller_cuts_off_its_operator.md) |

@@ -168,7 +168,7 @@ class RealCluster:
         eventually(all_vote)
 
     def await_ready(self, *machines: str) -> None:
-        with self.client() as client:
+        with Client.from_file(self.setup / "cluster.json", timeout_s=PATIENCE_S) as client:
             eventually(lambda: {machine.name for machine in client.machines(state="ready")} >= set(machines))
 
     def close(self) -> None:
