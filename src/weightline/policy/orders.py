@@ -76,10 +76,12 @@ def orders_for(
     )
 
 
-def wishes_changed(state: CatalogState, transitions: Iterable[Transition]) -> Iterator[str]:
-    """The machines that keep a wish of which there is a newer one."""
+def indirectly_changed(state: CatalogState, transitions: Iterable[Transition]) -> Iterator[str]:
+    """The machines whose orders change with a record that is not theirs: a wish, or a base's next release."""
     for old, new in transitions:
-        if type(new) is Deployment and type(old) is Deployment and new.wish_to_keep != old.wish_to_keep:
+        if type(new) is Version and old is None:
+            yield from state.bridged_by(new)
+        elif type(new) is Deployment and type(old) is Deployment and new.wish_to_keep != old.wish_to_keep:
             for start in state.with_standbys(new.name):
                 yield from start.machines
         elif type(new) is Attachment and type(old) is Attachment and new.revision != old.revision:

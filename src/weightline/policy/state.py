@@ -85,6 +85,8 @@ class CatalogState:
         self._shares: dict[str, tuple[Version, list[str]]] = {}
         """The same for the files that parts have in common, each with the names of those parts."""
         self.lineage = Lineage(self.holdable)
+        self._skipped: set[str] = set()
+        """The bases of deltas that were known before those bases were."""
         self.machines: dict[str, Machine] = {}
         self._dead: set[str] = set()
         self.inventories: dict[str, Inventory] = {}
@@ -289,6 +291,13 @@ class CatalogState:
                     return Rebuild(base, way.deltas)
         return None
 
+    def bridged_by(self, saved: Version) -> dict[str, None]:
+        """For a version that is new here: the machines from whose copies it may lead on to later releases."""
+        if saved.name not in self._skipped:
+            return {}
+        bases = {version_of(way.base) for copy in copy_names(saved) for way in self.lineage.ways(copy)}
+        return {machine: None for name in (saved.name, *sorted(bases)) for machine in self.holding_any(name)}
+
     def holding_any(self, version: str) -> dict[str, None]:
         """The machines with the version or a part of it."""
         names = copy_names(self.versions[version]) if version in self.versions else [version]
@@ -431,6 +440,8 @@ class CatalogState:
                 self._tidy()
             self._derive_parts(old, new)
             self.lineage.forget(change.name)
+            if new and new.delta and new.delta.base not in self.versions:
+                self._skipped.add(new.delta.base)
             self._index_tag(change.name, old, new, self.taken)
         elif table is self.taken:
             self._index_tag(change.name, old, new, self.versions)

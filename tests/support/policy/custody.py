@@ -13,7 +13,13 @@ from tests.support.agent.fake_disk import Weights
 from weightline.controller.sessions.agents import SILENT_AFTER_S, STALE_AFTER_S
 from weightline.policy.agent import events
 from weightline.policy.agent.layout import DiskBudget
-from weightline.policy.orders import LargestVersion, custody_for, leases_changed, orders_for
+from weightline.policy.orders import (
+    LargestVersion,
+    custody_for,
+    indirectly_changed,
+    leases_changed,
+    orders_for,
+)
 from weightline.policy.planner.settings import PlannerSettings
 from weightline.policy.scheduler import Scheduler, SchedulerSettings
 from weightline.policy.state import CatalogState, Transition, machines_in
@@ -260,7 +266,8 @@ class Cluster:
             if self._largest.follow(transitions)
             else leases_changed(self.state, transitions)
         )
-        for name in dict.fromkeys(machines_in(transitions, (Machine,))) | leased:
+        changed = (*machines_in(transitions, (Machine,)), *indirectly_changed(self.state, transitions))
+        for name in dict.fromkeys(changed) | leased:
             self._send_orders(name, name in leased)
         self.on_change(transitions)
         return bool(step.changes or step.guidance)

@@ -11,7 +11,7 @@ from weightline.controller.recovery import _detaches_in, _settings_in
 from weightline.etcd.lasting import Lasting, facts_in
 from weightline.etcd.reconciling import reconcile
 from weightline.policy.agent import events
-from weightline.policy.orders import adoption_for, orders_for, wishes_changed
+from weightline.policy.orders import adoption_for, indirectly_changed, orders_for
 from weightline.policy.scheduler import Scheduler, SchedulerSettings
 from weightline.policy.state import CatalogState, machines_in
 from weightline.records import commands
@@ -138,7 +138,7 @@ class Restores:
         transitions = list(map(self.catalog.apply, self.scheduler.step(self.now).changes))
         self.revision += 1
         self.scheduler.committed(self.generation, self.revision, self.now)
-        self._due.update(machines_in(transitions, (Machine,)), wishes_changed(self.catalog, transitions))
+        self._due.update(machines_in(transitions, (Machine,)), indirectly_changed(self.catalog, transitions))
         settings = dict(_settings_in(transitions, (self.generation, self.revision)))
         retired = facts_in("", (new for _, new in transitions)).retired
         detached = dict(_detaches_in(self.catalog, transitions, (self.generation, self.revision)))

@@ -4,7 +4,7 @@ import pytest
 
 from tests.support.agent.fake_agent import FakeAgent, manifest_of
 from tests.support.policy.custody import MB
-from tests.support.policy.rebuilding import Releases, weights_of
+from tests.support.policy.rebuilding import Releases, delta_between, release, weights_of
 from weightline.policy.agent.eviction import SPENT_DELTAS_KEPT
 from weightline.policy.agent.rebuilds import PATIENCE_S
 from weightline.records import commands
@@ -51,6 +51,26 @@ def test_a_machine_that_is_behind_holds_none_of_the_releases_in_between():
     run_on(cluster, "hot:4", "m0")
     assert cluster.nodes["m0"].held == {"hot:0", "hot:4"}
     assert {*cluster.nodes["m0"].agent.rebuilt} == weights_of(4)
+
+
+def test_releases_that_a_site_learns_of_after_the_start_still_lead_on_from_its_base():
+    def learn_of(number: int) -> None:
+        delta = delta_between(release(number - 1), release(number))
+        cluster.submit(commands.SaveVersion(release(number), 1, warm=0, delta=delta))
+        cluster.models[f"hot:{number}"] = release(number)
+        cluster.run(0.5)
+
+    cluster = with_base_on("m0", count=1)
+    cluster.origin_is_away, node = True, cluster.nodes["m0"]
+    learn_of(4)
+    start = cluster.start("hot:4", "m0")
+    cluster.run(1)
+    for number in (3, 2, 1):
+        learn_of(number)
+    assert node.agent.state._bases == ("hot:0",)
+    cluster.origin_is_away = False
+    cluster.run(3)
+    assert cluster.latest(start).state is State.RUNNING and {*node.agent.rebuilt} == weights_of(4)
 
 
 def test_a_holder_of_the_base_rebuilds_for_the_others_although_no_start_is_on_it():

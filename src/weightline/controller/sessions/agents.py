@@ -28,9 +28,9 @@ from weightline.policy.orders import (
     amended,
     can_wait,
     custody_for,
+    indirectly_changed,
     leases_changed,
     orders_for,
-    wishes_changed,
 )
 from weightline.policy.state import Transition, machines_in
 from weightline.protocol.messages import (
@@ -258,7 +258,7 @@ class AgentSessions:
             changed += [name for name, each in self._sessions.items() if each.unsaved_versions & saved]
         if any(type(new) is PodAccess for _, new in others):
             changed += [start.machine or "" for start in self._catalog.state.start_of_pod.values()]
-        changed += wishes_changed(self._catalog.state, others)
+        changed += indirectly_changed(self._catalog.state, others)
         changed += self._note_custody(others)
         leased = self._leases_changed([pair for pair in others if type(pair[0] or pair[1]) is not Custody])
         for name in dict.fromkeys(changed) | leased:

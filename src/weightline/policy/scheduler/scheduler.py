@@ -63,6 +63,7 @@ from weightline.records.reasons import Reason, WeightlineError
 from weightline.records.reports import Presence, Report
 from weightline.records.starts import Start, StartSpec
 from weightline.records.teams import team_of
+from weightline.records.versions import Version
 
 SWEEP_S = 0.5
 SAVE_DEMAND_S = 60.0
@@ -120,6 +121,7 @@ class Scheduler:
         for kind in cache.state.tables.keys() - {Start}:
             cache.listen(kind, self._tell_planner)
         cache.listen(Machine, self._machine_changed)
+        cache.listen(Version, self._version_changed)
         cache.end_listeners.append(partial(retention.note_end, cache))
         self.liveness = Liveness(cache, self.planner, settings.dead_after_s)
         self._registrations = Registrations(cache)
@@ -548,6 +550,10 @@ class Scheduler:
 
     def _tell_planner(self, old: LiveRecord | None, new: LiveRecord | None) -> None:
         self.planner.changed(as_planned(old), as_planned(new), self._cache.now)
+
+    def _version_changed(self, old: Version | None, new: Version | None) -> None:
+        if self._guide and new and not old:
+            self._due |= self.state.bridged_by(new)
 
     def _machine_changed(self, old: Machine | None, new: Machine | None) -> None:
         if record := new or old:
