@@ -47,6 +47,23 @@ if "memory_bytes" not in Options.__struct_fields__:
     options.pop("memory_bytes", None)  # The baseline commit keeps no account of memory.
 LocalCluster(folder).up(**options)
 """
+SECOND_FOLDER = """
+import time
+from weightline.lab import cluster, provision
+plain, folder = provision._settings, given[0]
+def settings(layout, blueprint, node):
+    (origin,) = blueprint.of("origin")
+    more = {"origin": {"mirror_dir": str(layout.disk("origin") / "mirror-data")}}
+    more["controller"] = {"mirror": provision.OriginAccess(url=origin.url + "/mirror")}
+    return plain(layout, blueprint, node) | more.get(node.role, {})
+provision._settings = settings
+given[1]["slow"] = {int(k): v for k, v in given[1].get("slow", {}).items()}
+for site in cluster.LocalCluster(folder).up(**given[1]).options.site_names:
+    with cluster.LocalCluster(folder).client(site) as client:
+        while cluster._without_mirror([client]):
+            time.sleep(0.1)
+"""
+"""In place of UP, for the default installation on the lab of 0.9.0, which has no option for it."""
 FAULT = "from weightline.lab.cluster import LocalCluster; LocalCluster(given[0]).fault(*given[1:])"
 PUBLISH = """
 from inspect import signature
@@ -67,6 +84,20 @@ if "weightline.agent" in sys.orig_argv:
         hold_writes(rate)
 """
 """A `sitecustomize` for the agents of a release whose lab throttles only reads."""
+OUTSIDE = """
+import sys
+if {"weightline.origin", "weightline.lab.wan.carrier"} & {*sys.orig_argv}:
+    from weightline.common.priority import raise_priority
+    raise_priority()
+if "weightline.origin" in sys.orig_argv:
+    from weightline.lab.cuts.origin import SwitchedOrigin
+    begin, disk = SwitchedOrigin.__init__, {}
+    def on_one_disk(self, *given):
+        begin(self, *given)
+        self._device, self._limiter = disk.setdefault("shared", (self._device, self._limiter))
+    SwitchedOrigin.__init__ = on_one_disk
+"""
+"""A `sitecustomize` that makes the origin and the carriers of 0.9.0's lab behave as this checkout's do."""
 
 
 class Checkout(Release):
@@ -78,9 +109,12 @@ class Checkout(Release):
             raise SystemExit(f"{folder} has no .venv; run `make setup` in it")
         self._has_deltas = (folder / "src/weightline/publish/deltas").exists()
         self._environment = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
-        if not (folder / "src/weightline/lab/disk_writes.py").exists():
+        lab = folder / "src/weightline/lab"
+        has_mirrors = (folder / "src/weightline/records/mirrors.py").exists()
+        self.is_0_9 = has_mirrors and "same-device" not in (lab / "provision.py").read_text()
+        if self.is_0_9 or not (lab / "disk_writes.py").exists():
             shutil.copy(disk_writes.__file__, scratch)
-            (scratch / "sitecustomize.py").write_text(SLOW_DISK)
+            (scratch / "sitecustomize.py").write_text(OUTSIDE if self.is_0_9 else SLOW_DISK)
             self._environment["PYTHONPATH"] = str(scratch)
 
     def run(self, code: str, *given: object) -> None:
@@ -103,7 +137,7 @@ class Checkout(Release):
         self, client: Client, cluster_file: Path, name: str, source: Path, model: Model, **delta: object
     ) -> None:
         options: dict[str, object] = {"gpus": model.gpus, "warm": model.warm}
-        options |= delta if self._has_deltas else {}
+        options |= delta | {"allow_incomplete": True} if self._has_deltas else {}
         if model.parts:
             options |= {"machines": model.machines, "parts": dict(enumerate(model.parts))}
         self.run(PUBLISH, cluster_file, name, source, options, delta)
@@ -123,7 +157,11 @@ class _CheckoutsCluster(LocalCluster):
     def up(self, **options: object) -> Blueprint:
         # An older release refuses options that it does not know, even at their defaults.
         defaults = msgspec.structs.asdict(Options())
-        self._checkout.run(UP, self.layout.root, {k: v for k, v in options.items() if v != defaults[k]})
+        given, program = {k: v for k, v in options.items() if v != defaults[k]}, UP
+        if self._checkout.is_0_9 and given.get("mirror") == "same-device":
+            del given["mirror"]
+            program = SECOND_FOLDER
+        self._checkout.run(program, self.layout.root, given)
         return self.layout.read_blueprint()
 
     def fault(self, action: Action, *targets: str) -> None:
@@ -179,7 +217,14 @@ def main() -> None:
         help="the p99 or the mean wait in floors, the mean wait in seconds, or copies sent by the origin or\n"
         "read from disks. Default: p99 if the starts have labels, as bursts do, and otherwise mean",
     )
-    add("--mirror", action="store_true", help="give the fleet a mirror, which 0.8.0 cannot have")
+    add(
+        "--mirror",
+        nargs="?",
+        const=True,
+        choices=["same-device"],
+        help="give the fleet a mirror, which 0.8.0 cannot have: on a device of its own, or, as in the\n"
+        "default installation, on the origin's",
+    )
     add("--out", type=Path, help="for the whole result, as JSON")
     add("--keep", action="store_true", help="keep the run's folder, with the nodes' logs")
     options = parser.parse_args()
@@ -194,7 +239,7 @@ def main() -> None:
             is_this = options.checkout.resolve() == THIS_CHECKOUT
             checkout = Release() if is_this else Checkout(options.checkout, Path(scratch))
             if options.mirror:
-                workload = replace(workload, fleet=replace(workload.fleet, mirror=True))
+                workload = replace(workload, fleet=replace(workload.fleet, mirror=options.mirror))
             with (breakdown := Breakdown(workload)).sampling():
                 report = bench_new_cluster(
                     workload, "weightline", None, options.keep, say, checkout, breakdown.read

@@ -30,7 +30,7 @@ def plan_nodes(options: Options, claims: ExitStack) -> tuple[Node, ...]:
         LOCALHOST, rng.sample(_PORTS, 500 + 2 * len(sites) * options.controllers), claims
     )
     nodes = [Node("switch", Kind.SWITCH), Node("origin", Kind.ORIGIN, {"http": next(public)})]
-    nodes += [Node(FIRST_NAME, Kind.ORIGIN, {"http": next(public)})] if options.mirror else []
+    nodes += [Node(FIRST_NAME, Kind.ORIGIN, {"http": next(public)})] if options.mirror is True else []
     for i, site in enumerate(site for site in sites for _ in range(options.controllers)):
         addresses = {purpose: next(private[site]) for purpose in _CONTROLLER_PURPOSES}
         nodes.append(Node(f"c{i}", Kind.CONTROLLER, {"http": next(public), **addresses}, site=site))

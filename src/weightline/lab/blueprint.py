@@ -10,7 +10,15 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import asdict, replace
 
 from weightline.common.documents import read_json
-from weightline.lab.workloads.fleet import Count, Fleet, Index, RoundTrip, SiteName, check_site_names
+from weightline.lab.workloads.fleet import (
+    Count,
+    Fleet,
+    Index,
+    Mirroring,
+    RoundTrip,
+    SiteName,
+    check_site_names,
+)
 from weightline.records.reasons import Code, WeightlineError
 
 Policy = Literal["weightline", "kubernetes"]
@@ -47,7 +55,7 @@ class Options(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omi
     link_bytes_per_s: Count | None = None
     origin_bytes_per_s: Count | None = None
     far_origin: bool = False
-    mirror: bool = False
+    mirror: Mirroring = False
     rack_bytes_per_s: Count | None = None
     disk_bytes_per_s: Count | None = None
     slow: dict[Index, Count] = {}

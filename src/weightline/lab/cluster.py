@@ -299,7 +299,7 @@ def _fixed_options(options: Options) -> dict[str, object]:
         "machines": counts[0] if len(set(counts)) == 1 else " + ".join(counts),
         "controllers": options.controllers,
         "racks": options.racks,
-        "mirror": "a" if options.mirror else "no",
+        "mirror": {False: "no", True: "a", "same-device": "a same-device"}[options.mirror],
     }
 
 

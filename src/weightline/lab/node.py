@@ -44,6 +44,8 @@ def _run_controller(baseline: bool, site: str | None) -> None:
 
 
 def _run_origin() -> None:
+    # A real one has a host of its own, where no controller takes precedence.
+    raise_priority()
     from weightline.common.config import OriginConfig
     from weightline.common.node import run_from_command_line
     from weightline.lab.cuts.origin import SwitchedOrigin

@@ -20,6 +20,7 @@ from weightline.lab.blueprint import Blueprint, Kind, Layout, Node
 from weightline.origin.bucket import Bucket
 from weightline.origin.register import SHELVES, Shelf
 from weightline.origin.tasks import in_parallel
+from weightline.records.mirrors import SECOND_FOLDER
 from weightline.records.sites import Site
 
 
@@ -113,10 +114,12 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
     common = {"dir": str(layout.disk(node.name)), "gate_file": str(layout.gate_file(node.name))}
     if node.role is Kind.ORIGIN:
         pace = {"bytes_per_s": options.origin_bytes_per_s, "far": options.far_origin}
-        return common | {"listen": addresses["http"]} | pace
+        second = str(layout.disk(node.name) / "mirror-data") if options.mirror == "same-device" else None
+        return common | {"listen": addresses["http"], "mirror_dir": second} | pace
     if node.role is Kind.CONTROLLER:
         from_origin = filter(None, (options.origin_bytes_per_s, options.wan_of(node.site)))
         has_mirror = options.mirror and not options.site(node.site).guest
+        mirror_url = blueprint.of(Kind.ORIGIN)[-1].url + ("" if options.mirror is True else SECOND_FOLDER)
         return common | {
             "listen_etcd_peer": addresses["etcd_peer"],
             "dead_after_s": options.dead_after_s,
@@ -125,7 +128,7 @@ def _settings(layout: Layout, blueprint: Blueprint, node: Node) -> dict[str, Any
             "origin_bytes_per_s": min(from_origin, default=None),
             "wan_bytes_per_s": options.wan_of(node.site),
             "local": True,
-            "mirror": OriginAccess(url=blueprint.of(Kind.ORIGIN)[1].url) if has_mirror else None,
+            "mirror": OriginAccess(url=mirror_url) if has_mirror else None,
             "site": node.site,
             "region": options.site(node.site).region,
             "sites_file": str(layout.site_records) if node.site else None,

@@ -1,5 +1,6 @@
 """`up`, `down` and `fault`, on real processes."""
 
+import asyncio
 import json
 import stat
 import sys
@@ -10,13 +11,16 @@ from urllib.parse import urlsplit
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from tests.support.agent.launcher import is_gone
 from tests.support.clusters.local import eventually, publish, run_replicas, weightline
 from tests.support.processes import all_processes
 from weightline.client import Client
+from weightline.common import config
 from weightline.lab.blueprint import Kind
 from weightline.lab.cluster import LocalCluster
+from weightline.origin.store import Origin
 
 # Its child leaves the session and clears its environment, as a daemon does.
 DAEMON = (
@@ -157,3 +161,14 @@ def test_another_cluster_file_is_left_alone(tmp_path):
     (tmp_path / "cluster.json").write_text("precious")
     assert "not made by" in weightline("up", "--dir", tmp_path).stderr
     assert (tmp_path / "cluster.json").read_text() == "precious"
+
+
+@pytest.mark.parametrize(("mirror", "devices"), [(True, 2), ("same-device", 1)])
+def test_a_mirror_lies_on_a_device_of_its_own_or_on_the_origins(up, mirror, devices):
+    cluster = up(machines=0, controllers=1, mirror=mirror)
+    origin = config.load(cluster.layout.config("c0"), config.ControllerConfig).origin
+    with cluster.client() as client:
+        (second,) = client.mirrors()
+    stores = Origin(origin), Origin(replace(origin, url=second.url))
+    found = {asyncio.run(store.device()) for store in stores}
+    assert len(found) == devices and "" not in found

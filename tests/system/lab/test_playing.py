@@ -198,3 +198,10 @@ def test_a_corrupt_origin_cannot_serve_what_no_machine_holds(play):
     ]
     result = play(lone_fleet(), [A, B], events, preload=[{"machine": 0, "versions": ["b:1"]}])
     assert (result["starts"], result["labels"]["held"]["not_ready"], result["violations"]) == (2, 0, 0)
+
+
+def test_files_of_any_name_are_played_although_their_bytes_are_random(play):
+    # About one in 128 begins as JSON does.
+    files = [{"path": f"{n}/generation_config.json", "bytes": 50, "content": n} for n in range(1, 600)]
+    result = play(lone_fleet(1), [A | {"files": files}], [start(0, "a:1")])
+    assert (result["starts"], result["failed"], result["refused"], result["violations"]) == (1, 0, 0, 0)

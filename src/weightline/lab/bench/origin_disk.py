@@ -13,7 +13,8 @@ class OriginDisk:
     """The objects as they were when this was made."""
 
     def __init__(self, folder: Path) -> None:
-        self.paths = {os.path.basename(path).replace(",", "/"): path for path, _ in files_under(folder)}
+        files = files_under(folder / "objects")
+        self.paths = {os.path.basename(path).replace(",", "/"): path for path, _ in files}
         """By key."""
 
     def claim(self, version: str) -> layout.Claim | None:

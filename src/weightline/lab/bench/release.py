@@ -29,6 +29,7 @@ class Release:
             machines=model.machines,
             parts=dict(enumerate(model.parts)) or None,
             whole=not model.parts,
+            allow_incomplete=True,  # Random bytes may look like a broken file of a real format.
             **delta,
         )
 

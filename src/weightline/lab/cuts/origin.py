@@ -4,11 +4,14 @@ import time
 from collections.abc import Callable
 
 from weightline.common.config import OriginConfig
+from weightline.common.rate_limiter import RateLimiter
 from weightline.lab.cuts.switch import POLL_S, PartitionSwitch
 from weightline.origin.bucket import NODE_HEADER
 from weightline.origin.http_server import Reply, Request
 from weightline.origin.known_stores import FOLDER_NOTE
 from weightline.origin.server import StandIn
+
+_limiters: dict[str, RateLimiter] = {}
 
 
 class SwitchedOrigin(StandIn):
@@ -16,7 +19,9 @@ class SwitchedOrigin(StandIn):
 
     def __init__(self, config: OriginConfig, note: str = FOLDER_NOTE) -> None:
         super().__init__(config, note)
-        self._device = config.dir  # In a lab, each node's folder stands for a disk.
+        # In a lab, each node has one disk, whose rate its folders share.
+        self._device = str(config.gate_file)
+        self._limiter = _limiters.setdefault(self._device, self._limiter)
         self._switch = PartitionSwitch(str(config.gate_file))
 
     def answer(self, request: Request) -> Reply | None:

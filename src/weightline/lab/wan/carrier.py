@@ -17,6 +17,7 @@ from functools import cache, partial
 import msgspec
 import uvloop
 
+from weightline.common.priority import raise_priority
 from weightline.common.rate_limiter import RateLimiter
 from weightline.lab.addresses import LOCALHOST
 from weightline.lab.blueprint import Kind, Layout
@@ -121,4 +122,6 @@ def _claimed_part(address: str) -> str:
 
 
 if __name__ == "__main__":
+    # A real network does not wait for the cores that controllers take.
+    raise_priority()
     uvloop.run(Carrier(Layout(sys.argv[1])).run(sys.argv[2]))

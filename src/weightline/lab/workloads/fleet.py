@@ -19,6 +19,8 @@ ORIGIN = "origin"
 _MOST_SITES_WITH_FOLLOWERS = 8
 OriginEvidence = Literal["look", "hash", "read"]
 """Nothing, as at S3 or with a mirror; its own hash of the files; or a whole read by the machine."""
+Mirroring = bool | Literal["same-device"]
+"""True is a node of its own. `same-device` is the origin's second folder, as `init` makes it by default."""
 
 
 class SlowMachine(Data):
@@ -81,8 +83,8 @@ class Fleet(Data):
     """Simulator only: what the origin needs beside a look, before a last copy goes."""
     far_origin: bool = False
     """The origin answers late and limits each connection, like a bucket. The simulator ignores it."""
-    mirror: bool = False
-    """A second store lies beside the origin, and is as fast. The simulator ignores it."""
+    mirror: Mirroring = False
+    """A second store lies beside the origin. The simulator ignores it."""
     sites: tuple[Site, ...] = ()
     flow_bytes_per_s: Rate | None = None
     """The cap on one connection that leaves a site."""

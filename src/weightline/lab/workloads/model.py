@@ -253,7 +253,7 @@ class Workload(Data):
             if isinstance(event, FaultEvent):
                 kind, _, which = event.target.partition(":")
                 known = sites if kind == "site" else labels if kind == "member" else {which}
-                known = set() if kind == "mirror" and not self.fleet.mirror else known
+                known = set() if kind == "mirror" and self.fleet.mirror is not True else known
                 if which not in known or (kind in sizes and int(which) >= sizes[kind]):
                     yield f"the fault at {event.at_s} s names {event.target}, which the fleet lacks"
                 if event.expect:

@@ -209,11 +209,13 @@ class ReleaseStream:
 
     def generate(self, name: str, rng: Random) -> Workload:
         size, link = self.model_bytes, self.model_bytes
-        sites, round_trips = uneven_sites(self.sites, self.machines, link, (link / 20, link / 4), rng)
+        # The slowest site's link stands for 1.25 GB/s, and the origin for a disk that reads 3 GB/s.
+        slowest, fastest, origin = link / 20, link / 4, link / 20 * 3 / 1.25
+        sites, round_trips = uneven_sites(self.sites, self.machines, link, (slowest, fastest), rng)
         fleet = Fleet(
             gpus=_GPUS,
             disk_bytes=int(2.8 * size),
-            origin_bytes_per_s=2 * link,
+            origin_bytes_per_s=round(origin),
             sites=sites,
             flow_bytes_per_s=link / 40,
             round_trips=round_trips,
