@@ -15,7 +15,7 @@ from weightline.policy.planner.caching.salvage import Salvage
 from weightline.policy.planner.caching.value import Values
 from weightline.policy.planner.caching.warmer import Warmer
 from weightline.policy.planner.index.copies import CopyIndex
-from weightline.policy.planner.index.entities import REMEMBERED, MachineEntry, Purpose, VersionState
+from weightline.policy.planner.index.entities import REMEMBERED, Fetch, MachineEntry, Purpose, VersionState
 from weightline.policy.planner.index.fleet import Fleet
 from weightline.policy.planner.index.masks import assign, members, without
 from weightline.policy.planner.index.rates import Rates
@@ -413,6 +413,10 @@ class Planner:
     def is_awaited_on(self, machine: str) -> bool:
         """Whether a start waits for one of its fetches."""
         return bool(self._fleet.awaited & self._fleet.mask([machine]))
+
+    def fetch_of(self, machine: str, copy: str) -> Fetch | None:
+        host, version = self._fleet.by_name.get(machine), self._index.versions.get(copy)
+        return host.fetches.get(version) if host and version else None
 
     def unheld(self) -> list[VersionState]:
         """The copies that are being fetched, and that no machine which answers has."""

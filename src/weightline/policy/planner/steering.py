@@ -2,6 +2,7 @@
 
 import math
 
+from weightline.policy.agent import line
 from weightline.policy.planner.advice import Advisor
 from weightline.policy.planner.caching.background import BackgroundWarmer
 from weightline.policy.planner.caching.bursts import BurstPrefetcher
@@ -58,7 +59,8 @@ class Steering:
             self._relief.steer(version, now)
             if self._requests.steer(version, now) | self._bursts.steer(version, now, behind):
                 pause_s = 2 * NEGLIGIBLE_SHARE * max(1.0, index.rates.fetch_s(version))
-                self._review_at.setdefault(version, now + pause_s)
+                review_at = now + pause_s * _turns_away(version)
+                self._review_at[version] = min(review_at, self._review_at.get(version, review_at))
             dirty.pop(version, None)
             if index.effort <= 0:
                 # It may have been cut short. It goes on at the next call, after the others.
@@ -75,3 +77,13 @@ class Steering:
         if self._index.dirty_versions or self._index.dirty_machines or self._movable:
             return -math.inf
         return min(self._background.next_at(), *self._review_at.values(), math.inf)
+
+
+def _turns_away(version: VersionState) -> float:
+    """Nothing happens to fetches that stand in long lines, and the version is looked at when one begins."""
+    turns = math.inf if version.fetches else 1.0
+    for fetch in version.fetches.values():
+        if not fetch.stands_in_line:
+            return 1.0
+        turns = min(turns, len(fetch.host.fetches) / line.AT_ONCE)
+    return turns

@@ -9,13 +9,18 @@ from weightline.records.parts import part_names
 from weightline.records.versions import Version
 
 
+def has_one_tree(state: CatalogState, copy: Version) -> bool:
+    """Whether all of it flows down its own tree, whatever else a machine holds. That never changes."""
+    return not (copy.manifest.shares or state.containing(copy.name) or is_delta(copy.name))
+
+
 def trees_for(state: CatalogState, machine: str, copy: str, split: tuple[Share, ...]) -> list[str]:
     """It needs no tree for files that another copy on the machine has."""
     if (record := state.holdable(copy)) is None:
         return []
-    shares = split or record.manifest.shares
-    if not (shares or state.containing(copy) or is_delta(copy)):
+    if not split and has_one_tree(state, record):
         return [copy]
+    shares = split or record.manifest.shares
 
     def is_here(tree: str) -> bool:
         if is_delta(tree):

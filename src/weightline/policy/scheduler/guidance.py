@@ -32,6 +32,8 @@ from weightline.records.starts import State
 from weightline.records.versions import Version
 
 REPLAN_S = 0.25
+REPLAN_IN_LINE_S = 10.0
+"""While all its receivers have a version in a long line. It is planned at once when one begins or leaves."""
 REST_S_A_FEED = 0.000_06
 """The pause between plans, for each stripe of each receiver.
 
@@ -60,6 +62,8 @@ class _Swarm:
     cargo: Version
     split: tuple[Share, ...]
     """It stays as it was at first, since a receiver must begin again when it changes."""
+    is_whole: bool
+    """It brings all of the copy of its name, to any machine."""
     receivers: dict[str, None] = field(default_factory=dict)
     sources: dict[str, None] = field(default_factory=dict)
     """Former receivers and a sample of other holders: the planner never sees a whole fleet of them."""
@@ -71,6 +75,7 @@ class _Swarm:
     """Those of `plans` that are for machines which rebuild, and so are in no tree."""
     replan_at: float = 0.0
     """Zero if a machine is waiting for its plan."""
+    stands_in_line: bool = False
     is_pressing: bool = False
     """A start may be held up until the next plan."""
     replanning: Iterator[bool] | None = None
@@ -81,6 +86,10 @@ class _Swarm:
     @property
     def owes_plans(self) -> bool:
         return not self.replan_at or self.replanning is not None
+
+    def expect_news(self, now: float) -> None:
+        if self.replan_at > now + REPLAN_S and self.stands_in_line:
+            self.replan_at = now
 
 
 class Guide:
@@ -139,9 +148,11 @@ class Guide:
             if machine.spec.gateway:
                 self._entrances.gateways[name] = machine.spec.gateway
             report = cache.report_of(machine)
-            under_way = (
+            under_way = [
                 work.version for work in (report.work if report else ()) if work.phase is Phase.FETCHING
-            )
+            ]
+            for swarm in filter(None, map(self._swarms.get, under_way)):
+                swarm.expect_news(cache.now)
             wanted = dict.fromkeys((*asked[:PLANNED_AT_EACH_END], *asked[-PLANNED_AT_EACH_END:], *under_way))
             versions = {tree: copy for copy in wanted for tree in self._trees_for(name, copy)}
         before = self._fetching.pop(name, {})
@@ -161,18 +172,24 @@ class Guide:
                 if name in swarm.unplanned:
                     self._unsent[name] = swarm.unplanned.pop(name)
                 swarm.sources[name] = None
+                swarm.expect_news(cache.now)
                 if not self._is_reachable(name):
                     swarm.replan_at, swarm.is_pressing = 0.0, True
 
     def _trees_for(self, machine: str, copy: str) -> list[str]:
         state, swarm = self._cache.state, self._swarms.get(copy)
+        if swarm and swarm.is_whole and machine not in self._rebuilding.advice and copy in state.versions:
+            return [copy]
         trees = cargo.trees_for(state, machine, copy, swarm.split if swarm else cargo.split_of(state, copy))
         if rebuild := self._rebuilding.advice.get(machine, {}).get(copy):
             trees += (tree for delta in rebuild.deltas for tree in cargo.trees_for(state, machine, delta, ()))
         return trees
 
     def _new_swarm(self, tree: str) -> _Swarm:
-        return _Swarm(cargo.record_of(self._cache.state, tree), cargo.split_of(self._cache.state, tree))
+        state = self._cache.state
+        record, split = state.versions.get(tree), cargo.split_of(state, tree)
+        is_whole = record is not None and not split and cargo.has_one_tree(state, record)
+        return _Swarm(cargo.record_of(state, tree), split, is_whole)
 
     def step(self, behind: bool = False) -> dict[str, Guidance]:
         cache = self._cache
@@ -304,10 +321,17 @@ class Guide:
         burst = self._fanout.burst(version)
         burst.sent(changed, began_at, cache.now)
         self._planner.set_slow(version, self._fanout.slow(version))
+        swarm.stands_in_line = swarm.is_whole and not (enters or rebuilders) and self._is_in_line(version)
+        if swarm.stands_in_line and swarm.replan_at:
+            swarm.replan_at = cache.now + REPLAN_IN_LINE_S
         if enters:
             tops = [receivers[name] if name else None for name in burst.tops()]
             self._entrances.observe(swarm.cargo, tops, bool(holders), burst.spare_slots(), cache.now)
         yield True
+
+    def _is_in_line(self, copy: str) -> bool:
+        fetches = (self._planner.fetch_of(name, copy) for name in self._swarms[copy].receivers)
+        return all(fetch and fetch.stands_in_line for fetch in fetches)
 
     def _take_plans(self, swarm: _Swarm, receivers: Container[str], changed: dict[str, FetchPlan]) -> None:
         kept = {name: plan for name, plan in swarm.plans.items() if name in receivers}
@@ -388,6 +412,8 @@ class Guide:
         return machine is not None and not machine.dead and not self._liveness.is_silent(name)
 
     def _is_awaited(self, machine: str, version: str) -> bool:
+        if (fetch := self._planner.fetch_of(machine, self._fetching[machine][version])) and fetch.is_awaited:
+            return True
         if machine not in self._awaited:
             queued = (s for s in self._cache.state.starts_on[machine].values() if s.state is State.QUEUED)
             copies = [copy for start in queued for copy in start.spec.versions]

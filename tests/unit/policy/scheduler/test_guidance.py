@@ -4,20 +4,27 @@ from collections import Counter
 
 from tests.support.policy.scheduling import Fleet
 from weightline.policy.fanout import Fanout, planner
+from weightline.policy.planner.caching.bursts import BurstPrefetcher
 from weightline.policy.scheduler import guidance
 from weightline.records.commands import CreateStarts
+from weightline.records.reports import CopyWork, Phase
 from weightline.records.starts import StartSpec
+
+
+def calls_by_version(monkeypatch, kind: type, name: str) -> Counter[str]:
+    calls, method = Counter[str](), getattr(kind, name)
+
+    def counted(self, version, *arguments):
+        calls[version.name] += 1
+        return method(self, version, *arguments)
+
+    monkeypatch.setattr(kind, name, counted)
+    return calls
 
 
 def test_swarms_get_their_first_plan_at_once_and_then_take_turns_within_a_budget(monkeypatch):
     monkeypatch.setattr(guidance, "REST_S_A_FEED", 0.025)
-    planned, plan = Counter(), Fanout.plan_in_steps
-
-    def counting(self, version, *arguments):
-        planned[version.name] += 1
-        return plan(self, version, *arguments)
-
-    monkeypatch.setattr(Fanout, "plan_in_steps", counting)
+    planned = calls_by_version(monkeypatch, Fanout, "plan_in_steps")
     fleet = Fleet(30)
     fleet.stuck = set(fleet.catalog.machines)
     fleet.publish("a:1", "b:1", "c:1")
@@ -98,3 +105,20 @@ def test_a_long_line_of_fetches_has_plans_only_for_its_ends(monkeypatch):
     sent = [each for _ in range(5) for each in fleet.scheduler.step(fleet.now).guidance.values()]
     fetch = sent[-1].wants.fetch
     assert sorted(fetch) == versions and tuple(sent[-1].plans) == (*fetch[:2], *fetch[-2:])
+
+
+def test_fetches_in_a_long_line_cost_next_to_nothing_until_they_begin(monkeypatch):
+    fleet, versions = Fleet(1, gpus=200), [f"a{n}:1" for n in range(200)]
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish(*versions)
+    for version in versions:
+        fleet.start(version)
+    fleet.run(1)
+    planned = calls_by_version(monkeypatch, Fanout, "plan_in_steps")
+    steered = calls_by_version(monkeypatch, BurstPrefetcher, "steer")
+    fleet.run(5)
+    assert not planned and max(steered.values()) < 8, "of 20 steps"
+    steered.clear()
+    fleet.work = lambda _: (CopyWork("a100:1", Phase.FETCHING, 1, 1_000_000),)
+    fleet.run(1)
+    assert planned == {"a100:1": 4} and steered["a100:1"] == 4

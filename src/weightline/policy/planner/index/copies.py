@@ -385,6 +385,8 @@ class CopyIndex:
     def _note_progress(self, fetch: Fetch, work: CopyWork, now: float) -> None:
         version = fetch.version
         if fetch.first_done_bytes is None:
+            if fetch.stands_in_line:
+                self.dirty_versions[version] = None
             fetch.first_done_bytes = work.done_bytes
         fetch.has_room = not work.head_start
         self.refusals.hear(fetch, work, now)

@@ -11,6 +11,7 @@ from enum import Enum, auto
 from functools import reduce
 from operator import or_
 
+from weightline.policy.agent import line
 from weightline.policy.footprint import Footprint, Room, footprint
 from weightline.policy.planner.index.masks import Mask, assign, without
 from weightline.records.machines import Machine, MachineSpec
@@ -68,6 +69,12 @@ class Fetch:
     def is_awaited(self) -> bool:
         """By a start, or by a running server. Only a start can go elsewhere."""
         return bool(self.waiting) or self.version in self.host.given
+
+    @property
+    def stands_in_line(self) -> bool:
+        """It is one of more small ones than its machine works on at once, and has yet to begin."""
+        is_one_of_many = len(self.host.fetches) > line.AT_ONCE and self.version.bytes <= line.SMALL_BYTES
+        return is_one_of_many and self.is_awaited and self.first_done_bytes is None and not self.roomless
 
     @property
     def is_untried_relief(self) -> bool:
