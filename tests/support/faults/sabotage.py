@@ -124,7 +124,7 @@ SAFEGUARDS = {
         {"starts_held_up"},
         ("--stubborn",),
         seconds=20,
-        elsewhere={"controller/leader/term.py": {"must_hold and waiting.due_at < held_since": "False"}},
+        elsewhere={"controller/leader/term.py": {"self._monotonic() - waiting.due_at": "0.0"}},
     ),
     "hidden-store": Sabotage(
         "agent/launcher/view.py",

@@ -13,7 +13,7 @@ from weightline.controller.api.render import LIVE_STATES
 from weightline.controller.api.routes import Lane, Routes
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.origin.layout import new_id
-from weightline.policy.scheduler.machines import check_idle, is_only_enrolled
+from weightline.policy.scheduler.machines import check_gpus, check_idle, is_only_enrolled
 from weightline.records import views
 from weightline.records.commands import DeclareDead, DrainBy, ForgetMachines, SetDuty
 from weightline.records.deadlines import Deadline
@@ -199,7 +199,9 @@ async def _submit_in_slices(api: Api, command: SetDuty | DrainBy | DeclareDead, 
         final_under(api, _key_of_slice(key, 0), type(command).__name__, command.machines),
     ):
         for name in command.machines:
-            if not (isinstance(command, DeclareDead) and is_only_enrolled(api.state, name)):
+            if isinstance(command, SetDuty) and command.gpus:
+                check_gpus(api.machine(name), command.gpus)
+            elif not (isinstance(command, DeclareDead) and is_only_enrolled(api.state, name)):
                 api.machine(name)
     # This changes nothing, but keeps a smaller call from having the same key.
     await api.core.submit(replace(command, machines=()), key)

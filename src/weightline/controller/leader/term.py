@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain, islice, zip_longest
 from operator import attrgetter
 from typing import TypeVar
 
@@ -32,6 +33,7 @@ from weightline.policy.scheduler.anywhere import given_back
 from weightline.records.anywhere import RECALLING_SHARES
 from weightline.records.catalog import STILL_RECOVERING, Change, Fence
 from weightline.records.commands import (
+    AdoptServers,
     AllowVersions,
     Attach,
     BuryStarts,
@@ -43,6 +45,7 @@ from weightline.records.commands import (
     EnrolMachine,
     ForgetMachines,
     Outcome,
+    RegisterAgent,
     SaveVersion,
     SetDeployment,
     SplitStarts,
@@ -65,8 +68,11 @@ LONE_BEAT_S = 0.6
 IDLE_STEP_S = 0.004
 COMMIT_TIMEOUT_S = 2.0
 MAX_WAITING = 5_000
+"""In each of two lines, which take turns: that of callers, and that of machines which are joining."""
 HOLD_S = 4.0
 """While other machines could take it, a start waits no longer for those that are about to report."""
+HOLD_IN_RESTART_S = 1.0
+"""The same while most agents restart. If none can take it yet, it is then queued for them."""
 BATCH_DECIDING_S, BATCH_WHILE_BEHIND_S = 0.04, 0.1
 MAX_BATCH_COMMANDS = 500
 MANY_STARTS, S_A_START, LONGEST_STEP_S = 2_000, 0.000_5, 2.5
@@ -132,6 +138,7 @@ class Term:
         self.long_steps = LongSteps(self._monotonic)
         self._history = History(catalog, self._monotonic, catalog.limits.quota_bytes, scheduler.state.teams)
         self._waiting: deque[_Waiting] = deque()
+        self._joining: deque[_Waiting] = deque()
         self._unanswered: dict[str, _Waiting] = {}
         self._woken = asyncio.Event()
         self._most_taken = MAX_BATCH_COMMANDS
@@ -148,16 +155,20 @@ class Term:
 
     def submit(self, submit: Submit, reply: Callable[[Outcome, int], None]) -> None:
         # While commits are stuck, callers repeat themselves. Their copies must not fill the queue.
-        earlier = self._unanswered.get(submit.key)
+        earlier, line = self._unanswered.get(submit.key), self._line_of(submit)
         if earlier and earlier.submit.command == submit.command and submit.id not in self._shed:
             earlier.replies[submit.id] = reply
-        elif len(self._waiting) >= MAX_WAITING or submit.id in self._shed:
+        elif len(line) >= MAX_WAITING or submit.id in self._shed:
             reply(self._refuse_for_time([submit.id]), 0)
         else:
             due_at = self._monotonic() + submit.backlog * YIELD_S_A_CALL
             self._unanswered[submit.key] = _Waiting(submit, {submit.id: reply}, due_at, self._monotonic())
-            self._waiting.append(self._unanswered[submit.key])
+            line.append(self._unanswered[submit.key])
             self.wake()
+
+    def _line_of(self, submit: Submit) -> deque[_Waiting]:
+        is_joining = isinstance(submit.command, EnrolMachine | RegisterAgent | AdoptServers)
+        return self._joining if is_joining else self._waiting
 
     def _refuse_for_time(self, ids: Iterable[int]) -> Outcome:
         self._shed.update(dict.fromkeys(ids))
@@ -213,21 +224,25 @@ class Term:
                     await self._woken.wait()
 
     def _take_commands(self) -> list[_Waiting]:
-        taken: list[_Waiting] = []
-        held: list[_Waiting] = []
-        # Just after a restart, a start would be refused for want of machines that are about to report.
-        liveness = self._scheduler.liveness
-        settled, held_since = liveness.settled, self._monotonic() - HOLD_S
-        self._waiting = deque(sorted(self._waiting, key=attrgetter("due_at")))
-        while self._waiting and len(taken) < self._most_taken:
-            waiting = self._waiting.popleft()
-            must_hold = not settled and isinstance(waiting.submit.command, CreateStarts | SteerPods)
-            overdue = must_hold and waiting.due_at < held_since and bool(liveness.usable)
-            (held if must_hold and not overdue else taken).append(waiting)
-        self._waiting.extendleft(reversed(held))
+        calls, settled = sorted(self._waiting, key=attrgetter("due_at")), self._scheduler.liveness.settled
+        ready = (each for each in calls if settled or not self._is_held(each))
+        turns = filter(None, chain.from_iterable(zip_longest(ready, self._joining)))
+        taken = list(islice(turns, self._most_taken))
+        leaving = {*map(id, taken)}
+        self._waiting, self._joining = (
+            deque(each for each in line if id(each) not in leaving) for line in (calls, self._joining)
+        )
         if len(taken) == self._most_taken:
             self.wake()
         return taken
+
+    def _is_held(self, waiting: _Waiting) -> bool:
+        """Just after a restart, a start would be refused for want of machines that are about to report."""
+        liveness, command = self._scheduler.liveness, waiting.submit.command
+        waited_s = self._monotonic() - waiting.due_at
+        if isinstance(command, CreateStarts) and liveness.restart.expected:
+            return waited_s <= HOLD_IN_RESTART_S
+        return isinstance(command, CreateStarts | SteerPods) and (waited_s <= HOLD_S or not liveness.usable)
 
     def _decide(self, taken: list[_Waiting], used: dict[str, Request]) -> tuple[list[Outcome], list[Change]]:
         outcomes: list[Outcome] = []
@@ -271,7 +286,8 @@ class Term:
         rest, taken[served:], later = taken[served:], [], list[_Waiting]()
         for waiting in rest:
             (taken if self._has_waited_too_long(waiting, used) else later).append(waiting)
-        self._waiting.extendleft(reversed(later))
+        for waiting in reversed(later):
+            self._line_of(waiting.submit).appendleft(waiting)
         self.wake()
         return [self._refuse_for_time(waiting.replies) for waiting in taken[served:]]
 

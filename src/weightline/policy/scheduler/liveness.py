@@ -10,6 +10,7 @@ from weightline.policy.planner import Planner
 from weightline.policy.scheduler import machines
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.power_cuts import PowerCuts
+from weightline.policy.scheduler.restarts import MassRestart
 from weightline.records.deployments import DeletedDeployments
 from weightline.records.machines import Duty, Enrolment, Inventory, Machine, Reprieve
 from weightline.records.reasons import Code, Reason
@@ -54,6 +55,7 @@ class Liveness:
         self._doubted: set[str] = set()
         """Those that were given up in spite of a suspicion, which still puts off their death."""
         self._power_cuts = PowerCuts(cache)
+        self.restart = MassRestart(cache)
         self._presence: dict[str, Presence] = {}
         self._unconfirmed: set[str] = set()
         """Silent when this controller went deaf, and not heard since."""
@@ -199,6 +201,10 @@ class Liveness:
             self.undecided.pop(name, None)
             self._await_again(name)
         self._power_cuts.set_away(name, alive and self.is_away(name))
+        if alive:
+            self.restart.set_present(name, reconciled and presence is Presence.HEARD)
+        else:
+            self.restart.forget(name)
         self._planner.set_silent(name, silent)
         _set_member(self._failed_stores, name, alive and bool(self._cache.state.store_failure(name)))
         on_duty = (

@@ -96,22 +96,26 @@ def set_duty(cache: SchedulerCache, command: SetDuty) -> None:
 
 
 def _set_duty_of_gpus(cache: SchedulerCache, command: SetDuty) -> None:
-    gpus, machines, changed = {*command.gpus}, cache.machines(command.machines), []
+    gpus, machines = {*command.gpus}, cache.machines(command.machines)
     for machine in machines:
-        cordoned, strikes, devices = {*machine.cordoned_gpus}, machine.strikes, machine.spec.devices
-        if machine.spec.kubernetes:
-            message = f"Kubernetes picks the GPUs of {machine.name}, so take one out with its device plugin"
-            raise WeightlineError(Code.BAD_REQUEST, message)
-        if unknown := gpus - {*devices} - cordoned:
-            has = ", ".join(map(str, devices)) or "none"
-            raise WeightlineError(Code.BAD_REQUEST, f"{machine.name} has no GPU {min(unknown)}; it has {has}")
+        check_gpus(machine, command.gpus)
+    for machine in machines:
+        cordoned, strikes = {*machine.cordoned_gpus}, machine.strikes
         if command.duty is Duty.ACTIVE:
             cordoned, strikes = cordoned - gpus, without_gpus(strikes, gpus)
         else:
             cordoned |= gpus
-        changed.append(replace(machine, cordoned_gpus=tuple(sorted(cordoned)), strikes=strikes))
-    for machine in changed:
-        cache.write(machine)
+        cache.write(replace(machine, cordoned_gpus=tuple(sorted(cordoned)), strikes=strikes))
+
+
+def check_gpus(machine: Machine, gpus: tuple[int, ...]) -> None:
+    """Raises unless these GPUs of it can be cordoned or put back to work."""
+    if machine.spec.kubernetes:
+        message = f"Kubernetes picks the GPUs of {machine.name}, so take one out with its device plugin"
+        raise WeightlineError(Code.BAD_REQUEST, message)
+    if unknown := {*gpus} - {*machine.spec.devices, *machine.cordoned_gpus}:
+        has = ", ".join(map(str, machine.spec.devices)) or "none"
+        raise WeightlineError(Code.BAD_REQUEST, f"{machine.name} has no GPU {min(unknown)}; it has {has}")
 
 
 def drain_by(cache: SchedulerCache, command: DrainBy) -> None:

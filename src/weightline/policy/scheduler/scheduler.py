@@ -429,6 +429,7 @@ class Scheduler:
     def _create(self, command: commands.CreateStarts) -> list[Start]:
         spec, starts, reason = self._admit(command)
         if reason:
+            starts += self._waiting.admit_without_machines(spec, command.replicas - len(starts), reason)
             starts += [self._starts.refuse(spec, reason) for _ in range(command.replicas - len(starts))]
         return starts
 

@@ -14,7 +14,7 @@ from weightline.policy.scheduler.inheritance import cache_to_inherit
 from weightline.policy.scheduler.load import Load
 from weightline.policy.scheduler.wait_record import farthest_source
 from weightline.records.catalog import AWAITING_FACTS
-from weightline.records.machines import Machine
+from weightline.records.machines import Duty, Machine
 from weightline.records.pods import POD_RUNTIME
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.sites import Site
@@ -32,6 +32,7 @@ class Starts:
         self._planner = planner
         self.faulty = faulty
         self.load = Load(cache, planner)
+        self.fetch_s = planner.fetch_s
         self._created = 0
         self.given_request = ""
         self.given_ids: deque[str] = deque()
@@ -99,10 +100,29 @@ class Starts:
     def _book(self, replica: Start, spots: Sequence[Assignment]) -> Start:
         if len(spots) == 1:
             return self.attempt(replica, spots[0])
-        terms = self._cache.version(replica.spec.version).terms
-        for member, spot in zip(replica.new_members(), spots, strict=True):
-            self.attempt(replace(member, spec=member.spec.for_rank(member.rank, terms)), spot)
+        for member, spot in zip(self._members_of(replica), spots, strict=True):
+            self.attempt(member, spot)
         return self.form(replica)
+
+    def queue(self, spec: StartSpec, reason: Reason) -> Start:
+        """Writes a replica that has no machine yet."""
+        replica = replace(self.new(spec), reason=reason)
+        is_group = (spec.machines or 1) > 1
+        for start in self._members_of(replica) if is_group else [replica]:
+            self._cache.write(start)
+        return self.form(replica) if is_group else replica
+
+    def _members_of(self, replica: Start) -> list[Start]:
+        terms = self._cache.version(replica.spec.version).terms
+        return [replace(each, spec=each.spec.for_rank(each.rank, terms)) for each in replica.new_members()]
+
+    def free_gpus(self, spec: StartSpec, machine: Machine) -> int | None:
+        """What a machine that is away will have for such starts, or None if it will take none."""
+        if machine.duty is not Duty.ACTIVE or not self._planner.suits(spec, machine.name):
+            return None
+        starts = self._cache.state.starts_on[machine.name].values()
+        booked = (start.booked_gpus for start in starts if not start.is_dispensable)
+        return machine.spec.gpus - len({*machine.closed_gpus}.union(*booked))
 
     def find_spots(
         self,
@@ -127,7 +147,7 @@ class Starts:
         spots = self.find_spots(spec, avoid, deployment)
         return spots if isinstance(spots, Reason) else spots[0]
 
-    def move(self, start: Start, cause: str) -> Reason | None:
+    def move(self, start: Start, cause: str, only_to_a_copy: bool = False) -> Reason | None:
         """Gives a queued start another machine, or says why not. A group that has none is booked anew.
 
         A standby is stopped instead, and its deployment makes another.
@@ -140,7 +160,8 @@ class Starts:
             spot = self._planner.place_again(start, self._cache.now, [*avoid, start.machine], suspects)
             if isinstance(spot, Reason):
                 return spot
-            self.attempt(start, spot, cause)
+            if not (only_to_a_copy and spot.fetch):
+                self.attempt(start, spot, cause)
         elif isinstance(
             spots := self.find_spots(
                 start.spec.whole if start.member else start.spec, avoid, start.deployment
@@ -262,7 +283,7 @@ class Starts:
         owner: Owner | None = None,
         standby: bool = False,
     ) -> Start:
-        """Makes a start, which is not written until it has an attempt or is refused."""
+        """Makes a start, which is not written until it is booked, queued or refused."""
         self._created += 1
         cache = self._cache
         is_given = self.given_ids and deployment is None

@@ -20,8 +20,8 @@ from weightline.policy.telemetry import holding_of, in_line, work_for
 from weightline.records.machines import Duty
 from weightline.records.plans import ORIGIN_BUSY
 from weightline.records.reasons import Code, Reason
-from weightline.records.reports import Phase
-from weightline.records.starts import PREEMPTING, Start, State
+from weightline.records.reports import CopyWork, Phase
+from weightline.records.starts import PREEMPTING, Start, StartSpec, State
 
 NOTE_STALLED_AFTER_S = 3.0
 NOTE_IN_LINE_AFTER_S = 10.0
@@ -31,6 +31,9 @@ MOVE_STALLED_AFTER_S = 20.0
 MAX_REJECTIONS = 8
 SWEEP_STARTS = 5_000
 """The most queued starts that one sweep looks at, so that a full queue does not hold the leader up."""
+_RESTARTING = Reason(
+    Code.MACHINE_SILENT, "it waits for machines that have all just gone away, as when their agents restart"
+)
 
 
 @dataclass(slots=True)
@@ -70,6 +73,22 @@ class Waiting:
         """Only a leader watches progress, so a new one cannot tell how long a start has made none."""
         for wait in self._queued.values():
             wait.advanced_s = self._cache.working_s
+
+    def admit_without_machines(self, spec: StartSpec, count: int, refusal: Reason) -> list[Start]:
+        """Queues as many of these refused replicas as the machines that are restarting will have room for."""
+        expected, state = self._liveness.restart.expected, self._cache.state
+        if not expected or refusal.code is not Code.NO_CAPACITY or refusal.cause:
+            return []
+        size, gpus, (count, _) = spec.machines or 1, spec.gpus or 0, self._starts.within_quota(spec, count)
+        unbooked = (state.starts[name] for name, wait in self._queued.items() if not wait.has_machine)
+        owed_gpus, slots = sum(start.spec.gpus or 0 for start in unbooked), 0
+        for machine in map(state.machines.__getitem__, expected):
+            if (free := self._starts.free_gpus(spec, machine)) is not None:
+                free, owed_gpus = max(0, free - owed_gpus), max(0, owed_gpus - free)
+                slots += free // gpus if gpus else count * size
+            if slots >= count * size:
+                break
+        return [self._starts.queue(spec, _RESTARTING) for _ in range(min(count, slots // size))]
 
     def rejected(self, start: Start, machine: str, reason: Reason) -> None:
         """An agent says so only once any prestarted process has gone, so the start can end at once."""
@@ -164,7 +183,10 @@ class Waiting:
                 start, f"{machine.name} is {'dead' if machine.dead else 'draining'}", give_up_machine=True
             )
         elif self._liveness.is_silent(machine.name):
-            self._move(start, f"{machine.name} went silent", give_up_machine=False)
+            report, restart = self._cache.reports.get(machine.name), self._liveness.restart
+            fetched_s = self._starts.fetch_s(start.spec) * _share_fetched(work_for(report, start))
+            stays = restart.is_worth_waiting_for(machine.name, fetched_s)
+            self._starts.move(start, f"{machine.name} went silent", only_to_a_copy=stays)
 
     def move_off(self, start: Start) -> None:
         self._move(start, f"{start.machine} no longer suits it", give_up_machine=True)
@@ -229,6 +251,8 @@ class Waiting:
                 note_delay(cache, start, known_cause, cache.now - waited_s)
             return
         silent = self._liveness.is_silent(start.machine or "")
+        if silent:  # A machine that returns has as long to get going as a new one.
+            wait.attempted_s = cache.working_s
         message = f"machine {start.machine} made no progress for {stalled_s:.0f} s"
         turn = None if silent else in_line(holding_of(report, start))
         reason = known_cause or turn or Reason(Code.MACHINE_SILENT if silent else Code.STALLED, message)
@@ -249,7 +273,8 @@ class Waiting:
 
     def _move(self, start: Start, cause: str, give_up_machine: bool) -> None:
         if (refusal := self._starts.move(start, cause)) and give_up_machine:
-            self._starts.unassign(start, refusal)
+            is_passing = refusal.code is Code.NO_CAPACITY and self._liveness.restart.expected
+            self._starts.unassign(start, _RESTARTING if is_passing and start.attempt == 0 else refusal)
 
     def _changed(self, old: Start | None, new: Start | None) -> None:
         if new and new.state is State.QUEUED and not new.group:
@@ -260,3 +285,7 @@ class Waiting:
                 wait.attempted_s = now
         elif old:
             self._queued.pop(old.name, None)
+
+
+def _share_fetched(works: list[CopyWork]) -> float:
+    return sum(work.done_bytes for work in works) / max(1, sum(work.total_bytes for work in works))
