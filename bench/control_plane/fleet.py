@@ -7,11 +7,13 @@ import multiprocessing
 import os
 import re
 import shutil
+import signal
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 from random import Random
 from typing import Any, ClassVar
@@ -20,7 +22,7 @@ from urllib.request import ProxyHandler, Request, build_opener
 import psutil
 from aetcd import rpc
 
-from bench.control_plane.light_agent import LINK_BYTES_PER_S, Share, run_share
+from bench.control_plane.light_agent import LINK_BYTES_PER_S, Hardware, Share, run_share
 from weightline.client import Client, ClusterFile, State
 from weightline.common.config import ControllerConfig, load
 from weightline.controller.mesh import DECODER
@@ -54,7 +56,8 @@ class Fleet:
     sizes: dict[str, int]
     rng: Random
     up_s: float = 0.0
-    reserve_bytes: ClassVar[int] = 0
+    workers: list[BaseProcess] = field(default_factory=list)
+    hardware: ClassVar[Hardware] = Hardware()
 
     @staticmethod
     def size_of(rng: Random) -> int:
@@ -97,6 +100,14 @@ class Fleet:
         for group in groups:
             with open(self.gate_file(group), "r+b") as gate:
                 gate.write(bytes([CUT_INBOUND | CUT_OUTBOUND if cut else 0]))
+
+    def restart_agents(self, workers: Iterable[int] = range(WORKERS)) -> None:
+        """Each of their agents hangs up, and comes back as a new process after `DOWNTIME_S`."""
+        for worker in workers:
+            os.kill(self.workers[worker].pid, signal.SIGUSR1)
+
+    def gpus_of(self, version: str) -> int:
+        return 1
 
     def controllers(self) -> dict[str, psutil.Process]:
         processes = self.cluster.processes()
@@ -169,11 +180,14 @@ def light_fleet(
     rng = Random(seed)
     sizes = {f"model-{i // 10}:v{i % 10}": kind.size_of(rng) for i in range(versions)}
     cluster = LocalCluster(tempfile.mkdtemp(prefix="weightline-control-plane-"))
-    workers = []
-    cluster.up(machines=0, controllers=controllers, link_bytes_per_s=LINK_BYTES_PER_S)
+    workers: list[BaseProcess] = []
+    link = kind.hardware.link_bytes_per_s
+    cluster.up(
+        machines=0, controllers=controllers, link_bytes_per_s=link, origin_bytes_per_s=LINK_BYTES_PER_S
+    )
     try:
         with cluster.client() as client:
-            fleet = kind(cluster, client, machines, sizes, rng)
+            fleet = kind(cluster, client, machines, sizes, rng, workers=workers)
             fleet.before_machines_join()
             spawn = multiprocessing.get_context("spawn")
             together = spawn.Barrier(WORKERS + 1)
@@ -184,7 +198,7 @@ def light_fleet(
                 fleet.gate_file(worker).write_bytes(b"\0")
                 copies = {index: fleet.initial_copies(index) for index in indexes}
                 gates = str(fleet.gate_file(worker)), str(fleet.gate_file(FIRST_RACK))
-                settings = cluster.layout.configs, *gates, kubernetes, kind.reserve_bytes
+                settings = cluster.layout.configs, *gates, kubernetes, kind.hardware
                 share = Share(copies, sizes, addresses, fleet.rack_size, *settings)
                 workers.append(spawn.Process(target=run_share, args=(share, together)))
                 workers[-1].start()
@@ -243,7 +257,11 @@ async def _save_versions(fleet: Fleet) -> None:
         batch = list(itertools.islice(unsaved, 2000))
         for name in batch:
             channel.send(
-                Submit(0, f"once/{name}", SaveVersion(_manifest(name, unsaved[name]), gpus=1, warm=0))
+                Submit(
+                    0,
+                    f"once/{name}",
+                    SaveVersion(_manifest(name, unsaved[name]), gpus=fleet.gpus_of(name), warm=0),
+                )
             )
         goal = len(fleet.sizes) - len(unsaved) + len(batch)
         with suppress(TimeoutError):

@@ -18,7 +18,7 @@ from random import Random
 from threading import Timer
 
 from bench.control_plane.fleet import Fleet, light_fleet
-from bench.control_plane.light_agent import DISK_BYTES
+from bench.control_plane.light_agent import DISK_BYTES, Hardware
 from bench.control_plane.measuring import STARTS_PER_S, Figures, parse_options, profile, show
 from bench.control_plane.traffic import LEAD_S, send
 from weightline.client import State
@@ -33,7 +33,7 @@ CALM_SHARE = 0.4
 
 
 class FullFleet(Fleet):
-    reserve_bytes = DISK_BYTES // 3
+    hardware = Hardware(reserve_bytes=DISK_BYTES // 3)
 
     @staticmethod
     def size_of(rng: Random) -> int:
