@@ -130,6 +130,8 @@ def test_a_controller_that_is_newer_than_the_backup_is_still_shut_out_once_it_is
         real.stop("c2")
         eventually(lambda: all('"c3"' in path.read_text() for path in real.root.glob("c[01]/*/lasting.json")))
         real.stop("c3")
+        with CatalogClient.from_file(real.setup / "cluster.json") as client:
+            eventually(lambda: ("c3", "down") in [(r.name, r.state) for r in client.catalog().replicas])
         real.run("catalog", "restore", real.root / "backup", "--discard", generation, "--without", "c3")
         real.replace("c3", "c4")
         assert real.admits(real.root / "c4/etcd-credentials", "c0", 7404)
