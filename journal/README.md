@@ -481,6 +481,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [double_star_exclude_publishes_the_files](bugs/double_star_exclude_publishes_the_files.md) | `--exclude '**/secrets/**'` published the secrets |
 | [downgraded_neighbour_loses_its_files](bugs/downgraded_neighbour_loses_its_files.md) | A purge deleted the files of a cluster that had gone back to 0.8.0 |
 | [download_into_an_empty_subfolder_is_unseen](bugs/download_into_an_empty_subfolder_is_unseen.md) | A stopped download into a subfolder was not seen before its first file had arrived |
+| [downloaded_model_cannot_be_signed_and_published](bugs/downloaded_model_cannot_be_signed_and_published.md) | A downloaded model could not be signed and published |
 | [drain_advises_a_stop_for_a_pod](bugs/drain_advises_a_stop_for_a_pod.md) | A drain advised `weightline stop` for a Pod |
 | [drain_after_one_crash_drops_an_adapter](bugs/drain_after_one_crash_drops_an_adapter.md) | After one crash, a drain left a sound adapter on no replica |
 | [drain_ends_a_commit_early](bugs/drain_ends_a_commit_early.md) | A drain could end one commit early |
@@ -904,6 +905,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [outage_is_blamed_on_one_machine](bugs/outage_is_blamed_on_one_machine.md) | After an outage of the origin, `status` told the operator to check a sound machine's credentials |
 | [outgoing_connection_takes_servers_port](bugs/outgoing_connection_takes_servers_port.md) | An outgoing connection took a server's port |
 | [output_under_a_dot_folder_vanishes](bugs/output_under_a_dot_folder_vanishes.md) | An output that a runtime named under a dot folder of `HOME` vanished with its server |
+| [oversized_file_is_uploaded_before_it_is_refused](bugs/oversized_file_is_uploaded_before_it_is_refused.md) | A file of over 4 TiB was uploaded before it was refused |
 | [own_home_shows_the_keys_beside_a_program](bugs/own_home_shows_the_keys_beside_a_program.md) | A runtime with its own `HOME` saw the keys beside a program |
 | [own_hosts_file_gets_no_check](bugs/own_hosts_file_gets_no_check.md) | A container with its own /etc/hosts was never checked again |
 | [paddle_checkpoint_is_refused](bugs/paddle_checkpoint_is_refused.md) | A sound PaddlePaddle checkpoint was refused |
@@ -956,7 +958,10 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [publishers_odd_object_blocks_another_teams_version](bugs/publishers_odd_object_blocks_another_teams_version.md) | An oddly named upload left another team's version unable to start |
 | [publishers_odd_object_breaks_every_purge](bugs/publishers_odd_object_breaks_every_purge.md) | An oddly named upload made every purge fail |
 | [publishes_fail_among_many_names](bugs/publishes_fail_among_many_names.md) | Concurrent publishes failed among sites with many names |
+| [pull_begins_again_once_the_folder_exists](bugs/pull_begins_again_once_the_folder_exists.md) | `pull` began again once its folder existed |
+| [pull_fills_another_folder_than_it_names](bugs/pull_fills_another_folder_than_it_names.md) | `pull` filled another folder than it named |
 | [pull_from_a_bucket_refuses_a_named_reader](bugs/pull_from_a_bucket_refuses_a_named_reader.md) | `pull` from a bucket refused a named token with the role `read` |
+| [pull_ignores_only_in](bugs/pull_ignores_only_in.md) | `pull` ignored `--only-in` |
 | [purge_after_a_promotion_deletes_a_neighbours_version](bugs/purge_after_a_promotion_deletes_a_neighbours_version.md) | After a promotion, a purge deleted a separate cluster's version |
 | [purge_after_a_restore_deletes_a_serving_version](bugs/purge_after_a_restore_deletes_a_serving_version.md) | After a restore, `purge` deleted a version that an unheard machine served |
 | [purge_after_a_restore_takes_a_serving_version](bugs/purge_after_a_restore_takes_a_serving_version.md) | After a restore, a purge took a version that was serving |
@@ -1221,6 +1226,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [second_rollback_goes_to_an_older_release](bugs/second_rollback_goes_to_an_older_release.md) | A second rollback went two releases back |
 | [second_rollback_of_a_canary_goes_back_two](bugs/second_rollback_of_a_canary_goes_back_two.md) | A repeated `rollback` of a canary went back two releases |
 | [secret_behind_a_turned_link_is_readable](bugs/secret_behind_a_turned_link_is_readable.md) | A secret behind a link that was turned stayed readable |
+| [secret_in_a_urls_path_is_shown_to_readers](bugs/secret_in_a_urls_path_is_shown_to_readers.md) | Every reader saw the secret in a share link's path |
 | [secret_that_becomes_a_link_is_readable](bugs/secret_that_becomes_a_link_is_readable.md) | A hidden file that was replaced by a link could be read under root |
 | [series_without_a_label_is_not_added](bugs/series_without_a_label_is_not_added.md) | The bridge dropped a series with no `deployment` label |
 | [served_version_in_memory_stays_off_a_full_disk](bugs/served_version_in_memory_stays_off_a_full_disk.md) | A version in memory was served with nothing on the disk, beside idle copies |
@@ -1243,6 +1249,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [short_life_cuts_a_trial](bugs/short_life_cuts_a_trial.md) | A short life after long ones, or a change of leader, cut a trial short |
 | [short_silence_takes_a_rolling_groups_room](bugs/short_silence_takes_a_rolling_groups_room.md) | A silence of seconds gave a rolling group's GPUs away |
 | [shown_halt_is_lifted_without_evidence](bugs/shown_halt_is_lifted_without_evidence.md) | A shown halt was lifted by `retire --force` or by set-aside machines |
+| [signed_hidden_files_are_left_out](bugs/signed_hidden_files_are_left_out.md) | `publish` left out hidden files that a signature lists |
 | [silent_connections_shut_the_origin](bugs/silent_connections_shut_the_origin.md) | Connections that sent nothing kept machines from the own origin |
 | [silent_member_ends_a_serving_group](bugs/silent_member_ends_a_serving_group.md) | A serving group was ended with no drain when one member's agent was away |
 | [silent_node_without_gpus_blocks_every_quota](bugs/silent_node_without_gpus_blocks_every_quota.md) | After a restore, a silent node with no GPUs stopped every team |
@@ -1256,6 +1263,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [site_that_returns_as_a_guest_keeps_a_revoked_token](bugs/site_that_returns_as_a_guest_keeps_a_revoked_token.md) | A site that returned as a guest kept a token that the fleet had revoked |
 | [sites_share_the_origin_whatever_their_priorities](bugs/sites_share_the_origin_whatever_their_priorities.md) | Sites shared the origin evenly, whatever their priorities |
 | [skipped_commit_hides_behind_an_alarm](bugs/skipped_commit_hides_behind_an_alarm.md) | A skipped commit went unnoticed beside a full quota or a staged commit |
+| [skipped_releases_cost_a_whole_fetch](bugs/skipped_releases_cost_a_whole_fetch.md) | A distant site that had skipped releases fetched the newest whole |
 | [slice_with_status_200_is_blamed_on_the_source](bugs/slice_with_status_200_is_blamed_on_the_source.md) | A slice with the status 200 was blamed on a changed file |
 | [slow_bucket_holds_up_every_verify](bugs/slow_bucket_holds_up_every_verify.md) | A slow bucket held up `verify` of every other version |
 | [slow_check_never_meets_the_kubelet](bugs/slow_check_never_meets_the_kubelet.md) | A check of just over two minutes missed every call of the kubelet |
@@ -1441,6 +1449,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [unreadable_stranger_passes_for_the_server](bugs/unreadable_stranger_passes_for_the_server.md) | An unreadable stranger on a server's port passed for the server |
 | [unrenamable_copy_is_deleted_unconfirmed](bugs/unrenamable_copy_is_deleted_unconfirmed.md) | A damaged copy whose folder could not be renamed was deleted |
 | [unrepeated_report_after_a_silence](bugs/unrepeated_report_after_a_silence.md) | A controller that started during a machine's silence never got its report |
+| [unsigned_git_file_passes_signed_by](bugs/unsigned_git_file_passes_signed_by.md) | An unsigned file with one of Git's names passed `--signed-by` |
 | [unstarted_group_is_failed_while_a_member_may_run](bugs/unstarted_group_is_failed_while_a_member_may_run.md) | A group that never ran was `failed` while a member could run |
 | [unused_volume_blocks_adoption](bugs/unused_volume_blocks_adoption.md) | A Pod ran on with no start after its pin file was lost |
 | [unused_with_is_refused](bugs/unused_with_is_refused.md) | A `--with` that 0.5.0 took was refused |
@@ -1472,6 +1481,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [version_counts_dead_copies](bugs/version_counts_dead_copies.md) | A version showed copies that were all on dead machines |
 | [vllm_group_meets_on_loopback](bugs/vllm_group_meets_on_loopback.md) | `vllm-group` could not start on machines whose own name is 127.0.1.1 |
 | [vm_clone_passes_for_a_reboot](bugs/vm_clone_passes_for_a_reboot.md) | A virtual machine's clone passed for its reboot |
+| [wait_blames_silent_machines_for_a_drain](bugs/wait_blames_silent_machines_for_a_drain.md) | `scale --wait` blamed silent machines for a drain |
 | [wait_fails_for_a_roll_that_another_site_feeds](bugs/wait_fails_for_a_roll_that_another_site_feeds.md) | `scale --wait` failed for a roll that another site fed |
 | [wait_fails_on_a_past_crash_loop](bugs/wait_fails_on_a_past_crash_loop.md) | `scale --wait` failed with a crash loop that was over |
 | [wait_fails_on_past_failures](bugs/wait_fails_on_past_failures.md) | `scale --wait` failed at once on failures that were long over |

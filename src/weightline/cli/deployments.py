@@ -204,10 +204,19 @@ def _settings(release: ReleaseView) -> str:
 
 def _show_change(client: Client, deployment: DeploymentView, wait: bool, json: bool) -> None:
     if wait:
-        deployment = client.wait_for_deployment(deployment, on_poll=say_reasons())
+        counts, say = {deployment.replicas}, say_reasons()
+
+        def note(latest: DeploymentView) -> None:
+            counts.add(latest.replicas)
+            say(latest)
+
+        deployment = client.wait_for_deployment(deployment, on_poll=note)
+        why = "are on silent machines, or have processes that will not end"
+        if counts != {deployment.replicas}:
+            why = "may still be draining, since the count was changed meanwhile"
         if left := sum(deployment.counts.values()) - deployment.replicas:
             print(
-                f"Not waited for: {left} more on silent machines, or with processes that will not end. "
+                f"Not waited for: {left} more that {why}. "
                 f"They get no traffic; see `weightline starts --deployment {deployment.name}`.",
                 file=sys.stderr,
             )

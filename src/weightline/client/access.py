@@ -13,6 +13,7 @@ from msgspec import structs
 
 from weightline.client.cluster_file import ClusterFile
 from weightline.client.controllers import Controllers
+from weightline.common.files import full_path
 from weightline.records.reasons import Code, WeightlineError
 
 _TICK_S = 0.05
@@ -39,7 +40,7 @@ class Access:
 
     def __init__(self, api: Sequence[str], token: str | Path, ca_file: str | None) -> None:
         self._file = token.absolute() if isinstance(token, Path) else None
-        urls, ca_file = tuple(api), ca_file and os.path.abspath(ca_file)
+        urls, ca_file = tuple(api), ca_file and full_path(ca_file)
         secret = self._file or token
         self._read: Callable[[], ClusterFile] = lambda: ClusterFile(urls, _token_of(secret), ca_file)
         self._complaint = ""

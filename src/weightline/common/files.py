@@ -35,6 +35,13 @@ def unless_moved() -> Iterator[None]:
             raise
 
 
+def full_path(given: str | os.PathLike[str]) -> str:
+    """A typed path, from the root. Links stay, except that `..` leads up from a link's target."""
+    parts = Path(os.path.expanduser(given)).absolute().parts
+    resolved = max((place + 1 for place, part in enumerate(parts) if part == ".."), default=1)
+    return os.path.join(os.path.realpath(Path(*parts[:resolved])), *parts[resolved:])
+
+
 def sync(path: Path | str) -> None:
     """Makes a file's bytes, or the names in a folder, survive a loss of power."""
     descriptor = os.open(path, os.O_RDONLY)

@@ -13,7 +13,7 @@ import msgspec
 from weightline.agent.launcher.processes import has_servers
 from weightline.common import config
 from weightline.common.config import CONFIG_NAME, AgentConfig, is_loopback
-from weightline.common.files import write_secret
+from weightline.common.files import full_path, write_secret
 from weightline.install import joining
 from weightline.install.addresses import AGENT_PORT, CONTROLLER_PORT, GATEWAY_PORT, Endpoint
 from weightline.net.channel import split_address
@@ -82,11 +82,7 @@ def prepare(
                 )
             agent = msgspec.structs.replace(agent, **_addresses(address, port or AGENT_PORT, False))
         agent = _accept(agent, admission)
-    if (
-        token_file
-        and os.path.isfile(token_file)
-        and (secret := os.path.abspath(token_file)) != str(own_token)
-    ):
+    if token_file and os.path.isfile(token_file) and (secret := full_path(token_file)) != str(own_token):
         # It is the operator's file, so it stays. It is saved, since a later start need not name it again.
         lasting = (
             os.path.realpath(secret) if secret.startswith(("/dev/fd/", "/dev/stdin", "/proc/")) else secret

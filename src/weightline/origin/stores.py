@@ -26,10 +26,9 @@ from weightline.origin.providers import PROMOTED_FROM, Provider
 from weightline.origin.reading import Reader
 from weightline.origin.store import Origin
 from weightline.origin.tasks import drop
-from weightline.policy.sites.places import NOT_ALLOWED_HERE
 from weightline.records.manifests import FileEntry
 from weightline.records.mirrors import Mirror, in_use, latest_promotion
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import NOT_ALLOWED_HERE, Code, WeightlineError
 from weightline.records.rulings import Taken
 
 KEYS_VARIABLE = "WEIGHTLINE_MIRROR_KEYS"

@@ -17,6 +17,7 @@ import uvloop
 from msgspec.structs import astuple, replace
 
 from weightline.common.config import OriginAccess
+from weightline.common.files import full_path
 from weightline.origin.download import manifest_of
 from weightline.origin.layout import WITNESS
 from weightline.origin.listing import exists
@@ -216,7 +217,7 @@ class Publisher:
         on_progress: Callable[[PublishProgress], None] | None,
     ) -> None:
         stores = self._stores_for(saved.only_in, (each for each in mirrors if each.state != "removed"))
-        place = Path(os.path.abspath(os.path.expanduser(folder)))
+        place = Path(full_path(folder))
         _run(pull(stores, saved.version, saved.digest or "", place, on_progress))
 
     def check_signature(self, saved: VersionView, key: Key, mirrors: Iterable[MirrorView]) -> None:

@@ -10,7 +10,8 @@ import hashlib
 import logging
 import os
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from itertools import count
 from pathlib import Path
 
@@ -51,17 +52,18 @@ async def pull(
         present = await in_parallel(lambda file: asyncio.to_thread(_has, folder, file), manifest.files, 8)
         lacking = [file for file, has in zip(manifest.files, present, strict=True) if not has]
         # A folder that exists may be a mount point or a shell's working directory, so it is never replaced.
-        hidden = folder / mark if folder.exists() else folder.with_name(f".{folder.name}{mark}")
-        if not (lacking or hidden.exists()) and all((folder / each).is_dir() for each in manifest.folders):
+        inside, beside = folder / mark, folder.parent / f".{folder.name}{mark}"
+        hidden = inside if folder.exists() else beside
+        begun = [each for each in (beside, inside) if each.exists()]
+        if not (lacking or begun) and all((folder / each).is_dir() for each in manifest.folders):
             return
         targets = {hidden / file.sha256: file for file in lacking}
         total = sum(file.bytes for file in targets.values())
-        hidden.mkdir(parents=True, exist_ok=True)
-        with open(hidden / "lock", "ab") as lock:
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise WeightlineError(Code.CONFLICT, f"another pull is writing to {folder}") from None
+        with ExitStack() as locks:
+            for each in dict.fromkeys([*begun, hidden]):
+                locks.enter_context(_locked(each, folder))
+            for each in begun:
+                await asyncio.to_thread(_take_over, each, hidden, lacking)
             await download(stores, targets, on_bytes)
             await in_parallel(lambda target: asyncio.to_thread(sync, target), targets)
             _put_in_place(manifest, lacking, hidden, folder)
@@ -72,6 +74,27 @@ async def pull(
         log.warning(
             "%s also has files that are no part of %s, such as %s.", folder, version, shown(others[0])
         )
+
+
+@contextmanager
+def _locked(hidden: Path, folder: Path) -> Iterator[None]:
+    hidden.mkdir(parents=True, exist_ok=True)
+    with open(hidden / "lock", "ab") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise WeightlineError(Code.CONFLICT, f"another pull is writing to {folder}") from None
+        yield
+
+
+def _take_over(earlier: Path, hidden: Path, lacking: list[FileEntry]) -> None:
+    """Keeps what an earlier pull had downloaded, wherever it stopped. The download checks it all again."""
+    for file in lacking:
+        for left in (earlier / file.sha256, earlier / "tree" / file.path):
+            if left.is_file() and not (hidden / file.sha256).exists():
+                shutil.move(left, hidden / file.sha256)
+    if earlier != hidden:
+        shutil.rmtree(earlier)
 
 
 def _folders_of(manifest: Manifest) -> list[Path]:
@@ -108,7 +131,7 @@ def _put_in_place(manifest: Manifest, lacking: list[FileEntry], hidden: Path, fo
             (hidden / file.sha256).rename(path)
         else:
             sync(shutil.copyfile(source, path))
-    if hidden.parent != folder:
+    if not folder.exists():
         for each in folders:
             sync(tree / each)
         tree.rename(folder)

@@ -1,12 +1,12 @@
 """Which of a source's files a version takes."""
 
-import os
 import re
 from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
 from glob import glob
 from itertools import chain
 
+from weightline.common.files import full_path
 from weightline.publish.typos import near_misses
 
 _MOST_DOUBLE_STARS = 8
@@ -45,8 +45,11 @@ class Selection:
         self._saved = {above for path in saved for above in way_to(path)}
 
     def wants(self, path: str) -> bool:
-        included = not self._include or matches(path, self._include)
-        return included and not self.excludes(path) and self.hidden_at(path) is None
+        return self.allows(path) and self.hidden_at(path) is None
+
+    def allows(self, path: str) -> bool:
+        """By the patterns alone, even if it is hidden."""
+        return (not self._include or matches(path, self._include)) and not self.excludes(path)
 
     def would_take(self, path: str) -> bool:
         """For a file that is absent. A source that names one file of settings is meant to have no others."""
@@ -133,7 +136,7 @@ def _with_and_without_folders(pattern: str) -> list[str]:
 
 
 def _absolute(place: str) -> str:
-    return place.rstrip("/") if "://" in place else os.path.abspath(os.path.expanduser(place))
+    return place.rstrip("/") if "://" in place else full_path(place)
 
 
 def way_to(path: str) -> list[str]:

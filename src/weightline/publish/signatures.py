@@ -37,7 +37,6 @@ NAME = "model.sig"
 BAD_SIGNATURE = "bad_signature"
 _MOST_BYTES = 64 * 1024**2
 _PAYLOAD_TYPE, _PREDICATE_TYPE = "application/vnd.in-toto+json", "https://model_signing/signature/v1.0"
-_NEVER_SIGNED = (NAME, ".gitattributes", ".gitignore", ".github")
 _HASH_OF_CURVE = {"secp256r1": hashes.SHA256(), "secp384r1": hashes.SHA384(), "secp521r1": hashes.SHA512()}
 _HASHERS: dict[str, Any] = {"sha256": hashlib.sha256, "blake2b": hashlib.blake2b, "blake3": blake3}
 
@@ -111,12 +110,12 @@ class Signature:
             raise _refusal(NAME, "is not an OpenSSF model signature of version 1") from None
         if key and not any(_is_signed(envelope, each.sig, key) for each in envelope.signatures):
             raise _refusal(NAME, "was not signed with the key of --signed-by, or has been changed since")
-        self._ignored, self._key = {*way.ignore_paths, *_NEVER_SIGNED}, key
+        self._ignored, self._key = {*way.ignore_paths, NAME}, key
         self.is_plain = self._hasher is hashlib.sha256 and not self._shard_bytes
 
     def require_same_paths(self, sizes: Mapping[str, int]) -> None:
         if lacking := self.shards.keys() - sizes.keys():
-            raise _refusal(min(lacking), "is signed, but missing or left out")
+            raise _refusal(min(lacking), f"is signed, but missing or left out{_advice(min(lacking))}")
         for path in sorted(sizes.keys() - self.shards.keys()):
             # An empty file has no shard.
             if self._ignored.isdisjoint(way_to(path)) and (sizes[path] or not self._shard_bytes):
@@ -176,9 +175,13 @@ class SourceCheck:
             self._signature.require_same_paths({file.path: file.bytes for file in files})
 
     def findings(self, listed: Collection[str], selection: Selection) -> list[Finding]:
-        lacking = sorted(self._signature.shards.keys() - listed) if self._signature else ()
+        """What only a default leaves out counts too, since that version could never pass its signature."""
+        signed = sorted(self._signature.shards) if self._signature else ()
         return [
-            Finding(NAME, f"lists {shown(p)}, which is missing", p) for p in lacking if selection.wants(p)
+            Finding(NAME, f"lists {shown(path)}, which is {state}{_advice(path)}", path)
+            for path in signed
+            if selection.allows(path) and not (path in listed and selection.wants(path))
+            for state in ["hidden" if path in listed else "missing"]
         ]
 
     async def before_upload(self, files: Sequence[SourceFile], dry_run: bool) -> Collection[str]:
@@ -243,6 +246,10 @@ def _is_signed(envelope: _Envelope, signature: bytes, key: Key) -> bool:
         key.verify(signature, signed, ec.ECDSA(_HASH_OF_CURVE[key.curve.name]))
         return True
     return False
+
+
+def _advice(path: str) -> str:
+    return "; if it is no part of the model, sign again with --ignore-paths" * ("/." in f"/{path}")
 
 
 def _refusal(path: str, problem: str) -> WeightlineError:

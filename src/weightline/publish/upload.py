@@ -26,7 +26,7 @@ from weightline.publish.sources import open_source
 from weightline.publish.sources.base import Source, SourceFile, bad_file, changed
 from weightline.publish.storing import PART_BYTES, Storing
 from weightline.records.base import Data
-from weightline.records.manifests import FileEntry, check_folders, check_paths
+from weightline.records.manifests import FileEntry, check_folders, check_paths, check_size
 from weightline.records.names import shown
 from weightline.records.reasons import Code, WeightlineError
 from weightline.records.units import format_bytes
@@ -96,7 +96,7 @@ async def upload(
             _check_weights_taken(listed, files, selection)
             _check_unfollowed_links(listed, files, selection)
             _check_unmet_patterns(listed, files, selection)
-            unmet = signature.findings([file.path for file in listed], selection)
+            unmet = signature.findings({file.path for file in listed}, selection)
             waivers = Waivers(source, accept, allow_incomplete)
             plan = await inspect(opened, listed, files, selection, waivers, unmet)
             _tell_of_optimizer_state(files)
@@ -183,6 +183,7 @@ def _select(listed: list[SourceFile], selection: Selection) -> list[SourceFile]:
     for file in files:
         if file.problem:
             raise bad_file(file.path, file.problem)
+        check_size(file.path, file.bytes)
     check_paths([file.path for file in files])
     return files
 

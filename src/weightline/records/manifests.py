@@ -91,12 +91,16 @@ def check_files(version: str, files: Sequence[tuple[str, int, str]]) -> None:
     check_paths([path for path, _, _ in files])
     sizes: dict[str, int] = {}
     for path, size, sha256 in files:
-        if not 0 <= size <= MAX_FILE_BYTES:
-            raise _refusal(path, f"has {size} bytes; a file has from 0 to {MAX_FILE_BYTES}")
+        check_size(path, size)
         if not _SHA256.fullmatch(sha256):
             raise _refusal(path, f"has the SHA-256 {shown(sha256)}; give 64 lower-case hexadecimal digits")
         if sizes.setdefault(sha256, size) != size:
             raise _refusal(path, "has the SHA-256 of another file but a different size")
+
+
+def check_size(path: str, size: int) -> None:
+    if not 0 <= size <= MAX_FILE_BYTES:
+        raise _refusal(path, f"has {size} bytes; a file has from 0 to {MAX_FILE_BYTES}")
 
 
 def check_paths(paths: Sequence[str]) -> None:

@@ -86,6 +86,7 @@ class Code(OpenEnum):
 
 PASSING = (Code.CATALOG_UNAVAILABLE, Code.OVERLOADED)
 """The refusals of a cluster that may well take the same call in a moment."""
+NOT_ALLOWED_HERE = "not_allowed_here"
 OUTCOME_UNKNOWN = "outcome_unknown"
 REBOOT_UNPROVEN = "reboot_unproven"
 ENDED_BEFORE_RESTORE = "ended_before_restore"

@@ -27,14 +27,17 @@ _idle_compressors: list[zstandard.ZstdCompressor] = []
 
 
 def without_secrets(source: str) -> str:
-    """A source's address as it may be shown for good: a URL has no user, password, query or fragment."""
+    """A source's address as it may be shown for good: a URL has no user, password, query or fragment.
+
+    One on the web has no path either, since that is the secret of a share link.
+    """
     scheme, is_url, rest = source.partition("://")
     if is_url:
         host, slash, path = re.split("[?#]", rest)[0].partition("/")
         # Before the @, the hub has a repository and Azure a container.
         if ":" in host.rpartition("@")[0] or not scheme.lower().startswith(("hf", "abfs")):
             host = host.rpartition("@")[2]
-        source = f"{scheme}://{host}{slash}{re.sub(';[^/]*', '', path)}"
+        source = f"{scheme}://{host}" + (slash + path) * (scheme.lower() not in ("http", "https"))
     return source.encode(errors="replace").decode()[:MAX_SOURCE_LENGTH]
 
 

@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import json
+from contextlib import suppress
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -182,3 +183,29 @@ def test_a_file_that_is_no_public_key_is_refused(key, tmp_path):
     for path in ("", tmp_path / "none", key.with_suffix(".key")):
         with pytest.raises(WeightlineError, match="no PEM file with a public key"):
             read_key(path)
+
+
+async def test_a_signed_folder_is_saved_so_that_it_passes_its_signature_or_is_refused(origin, tmp_path):
+    key, entries = new_key(tmp_path / "ours.pub"), None
+    model = sign(write_folder(tmp_path / "m", {"w": b"weights", ".eval_results/score": b"1"}), key)
+    with suppress(WeightlineError):
+        entries = await upload(str(model), origin.writer())
+    entries = entries or await upload(str(model), origin.writer(), include=["*", ".*"])
+    await check_stored(Stores(origin.reader()), Manifest(1, "m:1", tuple(entries)), read_key(key))
+
+
+async def test_an_unsigned_file_of_gits_is_refused_unless_the_signer_ignored_it(origin, tmp_path):
+    key, nothing = new_key(tmp_path / "ours.pub"), Config()
+    nothing.set_ignored_paths(paths=[], ignore_git_paths=False)
+    model = sign(write_folder(tmp_path / "m", {"w": b"weights"}), key, nothing)
+    (model / ".gitattributes").write_text("*")
+    with pytest.raises(WeightlineError, match=r"\.gitattributes"):
+        await upload(str(model), origin.writer(), include=["*", ".*"], signed_by=read_key(key))
+
+
+@pytest.mark.parametrize("is_required", [False, True])
+async def test_signed_notes_of_a_download_get_the_advice_to_sign_again(origin, tmp_path, is_required):
+    key, files = new_key(tmp_path / "ours.pub"), {"w": b"weights", ".cache/huggingface/note": b"1"}
+    model, required = sign(write_folder(tmp_path / "m", files), key), read_key(key) if is_required else None
+    with pytest.raises(WeightlineError, match="sign again with --ignore-paths"):
+        await upload(str(model), origin.writer(), signed_by=required)

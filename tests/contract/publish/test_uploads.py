@@ -10,6 +10,7 @@ from tests.support.publish.model_files import MIB
 from weightline.origin.bucket import Bucket
 from weightline.origin.tasks import SharedCalls
 from weightline.publish.upload import upload
+from weightline.records.reasons import WeightlineError
 
 
 async def test_only_what_the_origin_lacks_is_sent(origin, tmp_path):
@@ -67,3 +68,16 @@ async def test_no_record_is_listed_while_its_bytes_are_on_their_way(origin, tmp_
     monkeypatch.setattr(Bucket, "put_parts", slowed(Bucket.put_parts))
     await upload(str(write_folder(tmp_path / "m", {"w": noise(size)})), origin.writer())
     assert events == ["bytes", "record"]
+
+
+async def test_a_file_of_over_4_tib_is_refused_before_its_upload_begins(origin, tmp_path):
+    def stop(plan):
+        raise AssertionError(f"about to upload {plan.files[0].bytes} bytes")
+
+    with (tmp_path / "image.dat").open("wb") as sparse:
+        sparse.truncate(4 * 1024**4 + 1)
+    with pytest.raises(WeightlineError, match=r"image\.dat"):
+        try:
+            await upload(str(tmp_path / "image.dat"), origin.writer(), on_plan=stop)
+        finally:
+            (tmp_path / "image.dat").unlink()

@@ -192,3 +192,10 @@ async def test_a_hubs_file_must_match_its_git_id(origin, bucket, monkeypatch, si
     plans = []
     assert await published(origin, "hf://o/m", on_plan=plans.append) == {"config.json": noise(size)}
     assert plans[0].source == "hf://o/m@b"
+
+
+async def test_the_secret_in_a_share_links_path_is_not_recorded(origin, bucket):
+    secret, plans = noise(16).hex(), []
+    bucket.objects[f"{secret}/weights.dat"] = b"weights"
+    await upload(f"{bucket.endpoint}/share/{secret}/weights.dat", origin.writer(), on_plan=plans.append)
+    assert secret not in plans[0].source

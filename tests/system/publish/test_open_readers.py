@@ -1,4 +1,4 @@
-"""Open bugs in who may download a version's bytes."""
+"""Who may download a version's bytes."""
 
 import asyncio
 import json
@@ -41,7 +41,6 @@ def test_a_teams_publisher_cannot_read_another_teams_file_by_its_hash(lab):
     assert not has_read_it
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`pull` does not look at a version's terms")
 def test_a_version_is_not_pulled_in_a_site_that_may_not_hold_it(lab, tmp_path):
     publish(lab, "bound:1", warm=0, only_in=["s0"])
     with lab.client("s1") as client:

@@ -9,7 +9,6 @@ from tests.support.clusters.local import publish, weightline, write_model
 from tests.support.clusters.teams import client_with
 from tests.support.publish.signing import new_key, sign
 from weightline.client import Code, WeightlineError
-from weightline.records.views import Body
 
 
 @pytest.fixture(scope="module")
@@ -37,21 +36,7 @@ def test_the_first_publish_settles_where_a_version_is_from(cluster, trainer, tmp
     body = Http(cluster)("GET", "/v1/versions/ours/m:1").body
     body |= {"version": None, "published_from": "https://me:secret@host/w?sig=secret"}
     put = Http(cluster)("PUT", "/v1/versions/put:1", body).body
-    assert (put["published_from"], put["published_by"]) == ("https://host/w", "admin")
-
-
-def test_a_controller_that_does_not_know_the_field_still_saves_it(cluster, tmp_path, monkeypatch):
-    def as_to_an_old_one(method, path, reply, body=None, **options):
-        if isinstance(body, Body) and getattr(body, "published_from", None):
-            raise WeightlineError(
-                Code.BAD_REQUEST, "the body has the unknown field 'published_from'; it takes"
-            )
-        return call(method, path, reply, body, **options)
-
-    with cluster.client() as client:
-        call = client.call
-        monkeypatch.setattr(client, "call", as_to_an_old_one)
-        assert client.publish("old:1", write_model(tmp_path, {"w": 99}), warm=0).published_from is None
+    assert (put["published_from"], put["published_by"]) == ("https://host", "admin")
 
 
 def test_the_latest_base_is_the_newest_tag_that_is_not_retired(cluster, trainer, tmp_path):

@@ -16,9 +16,9 @@ from weightline.records.versions import without_secrets
 @pytest.mark.parametrize(
     ("source", "kept"),
     [
-        ("https://me:p@ss@host:8/a/m.gguf?X-Amz-Signature=s#f", "https://host:8/a/m.gguf"),
+        ("https://me:p@ss@host:8/a/m.gguf?X-Amz-Signature=s#f", "https://host:8"),
         ("HTTPS://token@host?sig=a/b@c", "HTTPS://host"),
-        ("http://host/a;jsessionid=s/m.gguf", "http://host/a/m.gguf"),
+        ("http://host/a;jsessionid=s/m.gguf", "http://host"),
         ("s3://key:secret@bucket/a@b", "s3://bucket/a@b"),
         ("az://container/a?sv=1&sig=s", "az://container/a"),
         ("abfss://container@account.example/a", "abfss://container@account.example/a"),

@@ -3,7 +3,6 @@
 import json
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack, overload
 
 from msgspec import to_builtins
@@ -11,11 +10,12 @@ from msgspec.structs import replace
 
 from weightline.client.calls.base import LONG_CALL_S, AnyPath, Reply, log, names_in, segment
 from weightline.client.calls.mirrors import MirrorCalls
+from weightline.client.calls.sites import SiteCalls
 from weightline.records import views
 from weightline.records.headers import TERMS_HEADER
 from weightline.records.mirrors import MirrorView
 from weightline.records.names import check_version, model_of
-from weightline.records.reasons import Code, WeightlineError
+from weightline.records.reasons import NOT_ALLOWED_HERE, Code, WeightlineError
 from weightline.records.retention import RetentionBody, RetentionView
 from weightline.records.teams import TOKEN_PREFIX, TOKEN_UNKNOWN_AT_ORIGIN, OriginPass
 from weightline.records.versions import Terms
@@ -56,7 +56,7 @@ class PublishOptions(TypedDict, total=False):
     on_progress: "Callable[[PublishProgress], None] | None"
 
 
-class VersionCalls(MirrorCalls):
+class VersionCalls(MirrorCalls, SiteCalls):
     """Versions and copies."""
 
     _publishing: "tuple[Publisher, object] | None" = None
@@ -185,17 +185,12 @@ class VersionCalls(MirrorCalls):
             base=base,
             patches=tuple(patches),
             in_memory=in_memory,
+            published_from=published_from,
         )
         path = f"/v1/versions/{segment(version)}"
         # The controller checks every file at the origin first.
         timeout_s = self._timeout_s + len(listed) / 20
-        save = partial(self.call, "PUT", path, views.VersionView, timeout_s=timeout_s, hedge_s=_SAVE_HEDGE_S)
-        try:
-            return save(replace(body, published_from=published_from))
-        except WeightlineError as error:
-            if "unknown field 'published_from'" not in str(error):
-                raise
-        return save(body)  # To a controller of 0.8.0.
+        return self.call("PUT", path, views.VersionView, body, timeout_s=timeout_s, hedge_s=_SAVE_HEDGE_S)
 
     def warm(
         self, version: str, copies: int, *, keep: bool = False, labels: Mapping[str, str] | None = None
@@ -314,7 +309,7 @@ class VersionCalls(MirrorCalls):
             raise WeightlineError.of(replace(error.reason, message=message)) from None
 
     def _mirrors_to_write(self) -> list[MirrorView]:
-        """Controllers of release 0.8.0 have no such call. What a publisher does not write is copied later."""
+        """What a publisher does not write is copied later."""
         with suppress(WeightlineError):
             return self.mirrors(progress=False)
         return []
@@ -323,8 +318,10 @@ class VersionCalls(MirrorCalls):
         saved = self.get_version(version)
         if saved.purged:
             raise WeightlineError(Code.VERSION_RETIRED, f"{version} has been purged, so its files are gone")
-        if saved.digest is None:
-            raise WeightlineError(Code.CONFLICT, f"{by} needs controllers of 0.9.0", "upgrade_unfinished")
+        own = next((site for site in self.sites() if site.own), None) if saved.only_in else None
+        if own and not own.guest and {own.name, own.region}.isdisjoint(saved.only_in):
+            message = f"{version} may be held only in {', '.join(saved.only_in)}, so {by} cannot read it here"
+            raise WeightlineError(Code.FORBIDDEN, message, NOT_ALLOWED_HERE)
         return saved
 
     def _latest_base(self, version: str) -> str | None:

@@ -2,11 +2,9 @@
 
 from collections.abc import Mapping
 
-from weightline.records.reasons import Code, Reason, WeightlineError
+from weightline.records.reasons import NOT_ALLOWED_HERE, Code, Reason, WeightlineError
 from weightline.records.sites import Site, check_site_name
 from weightline.records.versions import Terms
-
-NOT_ALLOWED_HERE = "not_allowed_here"
 
 
 def may_hold(site: Site | None, terms: Terms) -> bool:

@@ -8,10 +8,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from weightline.policy.sites.places import NOT_ALLOWED_HERE, may_hold
+from weightline.policy.sites.places import may_hold
 from weightline.policy.state import CatalogState
 from weightline.records.anywhere import SITE_UNREACHABLE, Offer, RemoteStart, Tier
-from weightline.records.reasons import Code, Reason
+from weightline.records.reasons import NOT_ALLOWED_HERE, Code, Reason
 from weightline.records.sites import Site
 from weightline.records.starts import CopySource, StartSpec
 from weightline.records.teams import team_asking

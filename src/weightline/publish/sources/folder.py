@@ -13,6 +13,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from weightline.common.chunks import Buffer
+from weightline.common.files import full_path
 from weightline.publish.formats import WEIGHTS
 from weightline.publish.leftovers import FOLDER_OF_PARTS
 from weightline.publish.selection import Selection
@@ -45,7 +46,7 @@ class Folder(Source):
             raise bad_file(
                 path, "is a Hugging Face cache, not one model; give one of the folders under snapshots/"
             )
-        self.address = os.path.abspath(given)
+        self.address = full_path(path)
         self._only = None if given.is_dir() else given.name
         self._root = str(given.parent if self._only else given)
         self._selection = selection

@@ -2,7 +2,6 @@
 
 from types import SimpleNamespace
 
-import pytest
 from msgspec.structs import replace
 
 from weightline.cli.deployments import _show_change
@@ -10,7 +9,6 @@ from weightline.client import Client
 from weightline.records.views import DeploymentView
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any start above the count is blamed on faults")
 def test_replicas_that_drain_after_an_autoscalers_change_are_not_blamed_on_their_machines(capsys):
     asked = DeploymentView("chat", "a:1", 3, 1, None, {}, {}, None, 0, 5.0, {}, 2, False, None, 1.0, etag="e")
     lowered = replace(asked, replicas=2, serving=2, up_to_date=2, counts={"running": 2, "stopping": 1})

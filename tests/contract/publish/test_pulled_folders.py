@@ -1,4 +1,4 @@
-"""Open bugs in where `pull` puts a version."""
+"""Where `pull` puts a version, and where it finds what it had begun."""
 
 import asyncio
 from contextlib import suppress
@@ -8,6 +8,7 @@ import pytest
 
 from tests.support.origin.stand_in import noise, save, write_folder
 from weightline.origin.stores import Stores
+from weightline.publish import pulling
 from weightline.publish.publisher import Publisher
 from weightline.records.reasons import WeightlineError
 from weightline.records.versions import Archived
@@ -23,7 +24,6 @@ async def pull(origin, tmp_path):
     return lambda folder, on_progress=None: asyncio.to_thread(publisher.pull, saved, folder, (), on_progress)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`..` is dropped as text, even after a link")
 async def test_the_files_are_found_by_the_path_that_was_given(pull, tmp_path):
     (tmp_path / "releases/1").mkdir(parents=True)
     (tmp_path / "current").symlink_to("releases/1")
@@ -31,7 +31,24 @@ async def test_the_files_are_found_by_the_path_that_was_given(pull, tmp_path):
     assert (folder / "w").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks for earlier work in one place only")
+async def test_a_folder_that_appears_during_the_download_gets_the_files(pull, tmp_path):
+    def meanwhile(_):
+        folder.mkdir(exist_ok=True)
+        (folder / "notes").touch()
+
+    await pull(folder := tmp_path / "m", meanwhile)
+    assert (folder / "w").read_bytes() == WEIGHTS and (folder / "notes").exists()
+
+
+async def test_a_failure_at_the_last_step_costs_no_download(pull, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(WeightlineError):
+        patch.setattr(pulling, "sync", lambda path: path.read_bytes())  # It fails on a folder.
+        await pull(folder := tmp_path / "m")
+    monkeypatch.setattr(Stores, "read", None)
+    await pull(folder)
+    assert (folder / "w").read_bytes() == WEIGHTS
+
+
 async def test_a_pull_resumes_although_its_folder_has_been_made_meanwhile(pull, tmp_path, monkeypatch):
     def cut(progress):
         if progress.done_bytes == progress.total_bytes:
