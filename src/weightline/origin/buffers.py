@@ -1,54 +1,47 @@
 """The memory in which the own origin's connections hold the bytes that they are moving."""
 
 import mmap
-import threading
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 
 LEAST_BYTES = 32 * 1024
 """A connection may always have this much, so none waits for those that are slow."""
-_SHARES = 16
 
 
 class Buffers:
-    """A few large ones that are used again, and then ever smaller ones. Safe across threads."""
+    """A few large ones and many smaller ones, which are all used again. Safe across threads.
 
-    def __init__(self, large_count: int, large_bytes: int, further_bytes: int) -> None:
-        self._large = deque(_fresh(large_bytes) for _ in range(large_count))
-        self._free_bytes = further_bytes
-        self._booking = threading.Lock()
+    It takes no lock, since a thread would hold that while it waits for the interpreter's.
+    """
+
+    def __init__(self, counts: Mapping[int, int]) -> None:
+        """`counts` says how many there are of each size."""
+        self._free = {size: deque(_fresh(size, counts[size])) for size in counts}
+
+    @property
+    def longest(self) -> int:
+        """Of those that are free just now."""
+        return max((size for size, free in self._free.items() if free), default=LEAST_BYTES)
 
     @contextmanager
     def lent(self, wanted_bytes: int) -> Iterator[memoryview]:
-        """It may be shorter than was wanted."""
-        if wanted_bytes <= LEAST_BYTES:
-            yield memoryview(bytearray(wanted_bytes))
-        elif (large := self._take_large()) is not None:
+        """The smallest that is long enough, or else the longest that is free."""
+        sizes = sorted(self._free, key=lambda size: (size < wanted_bytes, abs(size - wanted_bytes)))
+        for size in sizes if wanted_bytes > LEAST_BYTES else ():
             try:
-                yield large[:wanted_bytes]
-            finally:
-                self._large.append(large)
-        else:
-            # Busy connections take and return these all the time, which evens their shares out.
-            size = max(min(wanted_bytes, self._free_bytes // _SHARES), LEAST_BYTES)
-            self._book(size)
+                buffer = self._free[size].pop()
+            except IndexError:
+                continue
             try:
-                yield _fresh(size)
+                yield buffer[:wanted_bytes]
             finally:
-                self._book(-size)
-
-    def _take_large(self) -> memoryview | None:
-        try:
-            return self._large.pop()
-        except IndexError:
-            return None
-
-    def _book(self, size: int) -> None:
-        with self._booking:
-            self._free_bytes -= size
+                self._free[size].append(buffer)
+            return
+        yield memoryview(bytearray(min(wanted_bytes, LEAST_BYTES)))
 
 
-def _fresh(size: int) -> memoryview:
-    """Its pages cost nothing until they are used, and go back to the system with the last reference."""
-    return memoryview(mmap.mmap(-1, size, mmap.MAP_PRIVATE))
+def _fresh(size: int, count: int) -> Iterator[memoryview]:
+    """Their pages cost nothing until they are used."""
+    whole = memoryview(mmap.mmap(-1, size * count, mmap.MAP_PRIVATE))
+    return (whole[at : at + size] for at in range(0, len(whole), size))

@@ -4,17 +4,20 @@ Threads send files and encrypt without the interpreter lock, so one process can 
 An event loop could use only one.
 """
 
+import fcntl
 import io
 import logging
 import os
 import select
 import socket
 import ssl
+import struct
+import termios
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from functools import partial
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
@@ -46,8 +49,11 @@ _STUCK_S = 10.0
 _POLL_S = 0.1
 _ACCEPTING_THREADS = 16
 _DISCARD_S = 10.0
-_sending = Buffers(32, SEND_BYTES, 16 * SEND_BYTES)
-_receiving = Buffers(16, BLOCK_BYTES, 32 * BLOCK_BYTES)
+_PASSING_BYTES = SEND_BYTES // 8
+_sending = Buffers({SEND_BYTES: 16, _PASSING_BYTES: 112, _PASSING_BYTES // 8: 768})
+_passing = Buffers({_PASSING_BYTES: 64})
+"""For bytes that the socket has room for. No slow reader keeps one, so a few serve any number."""
+_receiving = Buffers({BLOCK_BYTES: 32, BLOCK_BYTES // 16: 256})
 _decrypting = threading.Lock()
 """Reading TLS takes the interpreter lock for every 16 KiB, which is far slower if threads compete for it."""
 
@@ -189,7 +195,7 @@ class Request(BaseHTTPRequestHandler):
         # Or each record of 16 KiB would be a packet of its own.
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
         while sent < count:
-            with _sending.lent(count - sent) as buffer:
+            with self._buffer_for(count - sent) as buffer:
                 if not (read := os.preadv(descriptor, [buffer], offset + sent)):
                     break
                 self.connection.sendall(buffer[:read])
@@ -197,6 +203,16 @@ class Request(BaseHTTPRequestHandler):
             self._alive()
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
         return sent
+
+    def _buffer_for(self, count: int) -> AbstractContextManager[memoryview]:
+        if _sending.longest < min(count, _PASSING_BYTES):
+            # The kernel counts its own records of the packets against that size.
+            size = self.connection.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) * 7 // 8
+            if size > _PASSING_BYTES:
+                (unsent,) = struct.unpack("i", fcntl.ioctl(self.connection, termios.TIOCOUTQ, bytes(4)))
+                if _sending.longest < min(size - unsent, _passing.longest):
+                    return _passing.lent(min(count, size - unsent))
+        return _sending.lent(count)
 
     def _receive(self, into: memoryview) -> int:
         if isinstance(self.connection, ssl.SSLSocket):
