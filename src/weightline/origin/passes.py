@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from hashlib import sha256
 
 from weightline.origin import layout
+from weightline.origin.bins import KeySet
 from weightline.origin.disk import ObjectFiles
 from weightline.origin.machine_tokens import credential_in, machine_token
 
@@ -57,11 +58,12 @@ def is_pass(token: str) -> bool:
 class PassRights:
     """A pass adds files, and deletes only its own uploads that no record names. Safe across threads."""
 
-    def __init__(self, keys: Iterable[str]) -> None:
-        """`keys` are those that the origin has."""
+    def __init__(self, disk: ObjectFiles) -> None:
+        self._disk = disk
         self._uploader: OrderedDict[str, str] = OrderedDict()
-        copies = filter(None, map(layout.copy_at, keys))
-        self._recorded = {layout.data_key(copy.id) for copy in copies if copy.kind is layout.Kind.STORED}
+        self._recorded = KeySet()
+        """The keys under data/ that a record names. The disk's are read when a pass first needs them."""
+        self._has_read_records, self._reading = False, threading.Lock()
         self._valid_until: dict[str, int] = {}
         self._lock = threading.Lock()
 
@@ -80,6 +82,8 @@ class PassRights:
             return not key or key.startswith(_READ)
         if not layout.is_data(key):
             return method == "PUT" and (layout.is_hint(key) or layout.copy_at(key) is not None)
+        if not self._has_read_records:
+            self._read_records()
         with self._lock:
             if key in self._recorded:
                 return False
@@ -89,12 +93,20 @@ class PassRights:
                     self._uploader.popitem(last=False)
         return True
 
-    def delete(self, holder: str, key: str, disk: ObjectFiles) -> bool:
+    def _read_records(self) -> None:
+        with self._reading:
+            for key in () if self._has_read_records else self._disk.keys(f"{layout.FILES}/"):
+                if rest := key.partition(f"/{layout.Kind.STORED}.")[2]:
+                    with self._lock:
+                        self._recorded.add(layout.data_key(rest.partition(".")[0]))
+            self._has_read_records = True
+
+    def delete(self, holder: str, key: str) -> bool:
         """False if it is refused. No record can come between the decision and the deletion."""
         with self._lock:
             if key in self._recorded or self._uploader.get(key) != holder:
-                return not disk.has(key)
-            disk.delete(key)
+                return not self._disk.has(key)
+            self._disk.delete(key)
         return True
 
     def note_record(self, copy: layout.StoredCopy) -> None:

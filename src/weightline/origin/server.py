@@ -66,7 +66,7 @@ class StandIn:
         self._device = device_of(Path(config.dir))
         self._bad_spots = BadSpots()
         self._uploads = MultipartUploads(self._disk)
-        self._pass_rights = PassRights(self._disk.keys_on_disk())
+        self._pass_rights = PassRights(self._disk)
         self._sight = Sight(self._disk)
         self._tokens = TokenFile(config.tokens_file)
         self._read_token_file = config.read_token_file
@@ -158,7 +158,7 @@ class StandIn:
             case "PUT", None:
                 return self._put(request, key, holder)
             case "DELETE", None if holder:
-                if not self._pass_rights.delete(holder, key, self._disk):
+                if not self._pass_rights.delete(holder, key):
                     raise _forbidden()
             case "DELETE", None:
                 self._disk.delete(key)
@@ -316,7 +316,7 @@ class StandIn:
     def _kept(self, key: str, created: bool | None) -> str:
         if created is False:
             raise Refusal(HTTPStatus.CONFLICT, "the object exists with other bytes, and is written only once")
-        return etag_of(os.stat(self._disk.path(key)))
+        return etag_of(self._disk.locate(key)[1])
 
     def _blocks(self, request: Request, at: int) -> Iterator[tuple[int, memoryview]]:
         """The body's blocks, each with its offset in the object."""
