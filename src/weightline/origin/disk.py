@@ -24,7 +24,7 @@ from weightline.origin.reserve import Reserve
 KEY = re.compile(r"\w[\w./-]{0,249}", re.ASCII)
 _DRAFT_NAME = re.compile(r"[0-9a-f]{24}")
 MOST_ON_TOP, _MOST_FOLDER_BYTES = 20_000, 4 * 1024 * 1024
-"""Either makes a folder crowded. The index of one on ext4 is full at 9 MB to 600 MB, by the size of a block."""
+"""Either makes a folder crowded. On ext4 its index is full at 9 to 600 MB, by the size of a block."""
 _MORE = "+more"
 """No key begins so."""
 _OPEN_FILES, _LOCKS, _STRANGERS_A_SYNC = 32, 1024, 50_000
@@ -84,9 +84,9 @@ class Draft:
 class ObjectFiles:
     """The objects of one folder, in the order of their keys. Safe across threads.
 
-    They lie at the top of objects/ until that is crowded. Later ones lie in objects/+more/, and there in their
-    bin's folder if they have a bin. No object ever moves. Only the names in the bins' folders are not kept in
-    memory, so neither the time to open nor the memory grows with them.
+    They lie at the top of objects/ until that is crowded. Later ones lie in objects/+more/, in their
+    bin's folder if they have a bin. No object ever moves. The names in the bins' folders are read only when
+    they are needed, so neither the time to open nor the memory grows with them.
     """
 
     def __init__(self, folder: Path) -> None:

@@ -14,7 +14,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 
 
 def names_in(folder: str, prefix: str = "") -> Iterator[str]:
-    """`os.listdir` takes a turn at the interpreter lock for each name, which costs 15 times more under load."""
+    """`os.listdir` takes a turn at the interpreter lock for each name, which is slow under load."""
     entries, wanted, position = bytearray(_READ_BYTES), os.fsencode(prefix), ctypes.c_int64()
     into, lengths = (ctypes.c_char * _READ_BYTES).from_buffer(entries), memoryview(entries).cast("H")
     encoding = sys.getfilesystemencoding(), sys.getfilesystemencodeerrors()

@@ -154,7 +154,7 @@ def test_a_backup_of_either_shape_is_put_back_with_no_restart(tmp_path, monkeypa
     for name, most, keys in zip(("backup", "own"), most_on_top, ([*saved], [*saved][:2]), strict=True):
         crowded_at(monkeypatch, most)
         objects = ObjectFiles(tmp_path / name)
-        assert all([put(objects, key, b"a") for key in keys])
+        assert all(put(objects, key, b"a") for key in keys)
     if is_emptied:
         shutil.rmtree(tmp_path / "own/objects")
     shutil.copytree(tmp_path / "backup/objects", tmp_path / "own/objects", dirs_exist_ok=True)
