@@ -20,6 +20,8 @@ from weightline.records.reasons import WeightlineError
 if TYPE_CHECKING:
     from obstore import ObjectMeta
 
+LIST = f"{FILES}/list/"
+"""With SHA-256s after it, the own origin answers with the sizes of all objects in those files' folders."""
 _FEW_FILES, _LEAST_A_PAGE = 48, 8
 _WITNESSES = 4
 """So many other objects of a bucket are tried, to tell a denied object from a denied bucket."""

@@ -5,6 +5,7 @@ import logging
 import os
 import random
 import re
+import sys
 import threading
 import time
 from collections.abc import Iterator
@@ -23,11 +24,12 @@ from weightline.net.pki.tokens import TokenFile, stamp_of, tokens_in
 from weightline.origin.bad_spots import BadSpots
 from weightline.origin.bucket import FEW_KEYS, PAGE_KEYS, STAND_IN_BUCKET
 from weightline.origin.checker import Checker
-from weightline.origin.checks import HASH, LOOK
+from weightline.origin.checks import FILES_A_LOOK, HASH, LOOK
+from weightline.origin.copies import LIST
 from weightline.origin.disk import KEY, etag_of
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
 from weightline.origin.known_stores import FOLDER_NOTE, device_of, open_store
-from weightline.origin.layout import DEVICE, WITNESS, copy_at, is_data, is_hint
+from weightline.origin.layout import DEVICE, FILES, WITNESS, copy_at, is_data, is_hint
 from weightline.origin.machine_tokens import credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
 from weightline.origin.passes import HINT_BYTES, PassRights, is_of_a_pass, suspension_key
@@ -142,6 +144,8 @@ class StandIn:
             return self._list(request, confined)
         if bucket == STAND_IN_BUCKET and key.startswith((LOOK, HASH)) and request.command == "GET":
             return self._check(request, key, confined)
+        if bucket == STAND_IN_BUCKET and key.startswith(LIST) and request.command == "GET":
+            return self._list_files(key.removeprefix(LIST), confined)
         if bucket != STAND_IN_BUCKET or not KEY.fullmatch(key):
             raise _no_such_object()
         if _is_upload(request):
@@ -203,6 +207,15 @@ class StandIn:
                 f"<IsTruncated>true</IsTruncated><NextContinuationToken>{page[-1][0]}</NextContinuationToken>"
             )
         return _xml("ListBucketResult", body)
+
+    def _list_files(self, hashes: str, confined: str | None) -> Reply:
+        if not re.fullmatch(rf"(?:[0-9a-f]{{64}}){{1,{FILES_A_LOOK}}}", hashes):
+            raise Refusal(HTTPStatus.BAD_REQUEST, f"name 1 to {FILES_A_LOOK} files by their SHA-256s")
+        folders = (f"{FILES}/{hashes[at : at + 64]}/" for at in range(0, len(hashes), 64))
+        sizes = {key: each.st_size for one in folders for key, each in self._disk.list(one, "", sys.maxsize)}
+        if confined:
+            self._sight.note_listed(confined, sizes)
+        return Reply(200, msgpack.encode(sizes))
 
     def _check(self, request: Request, call: str, confined: str | None) -> Reply:
         def may_read(key: str) -> bool:
