@@ -10,6 +10,7 @@ import sys
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import grpc
@@ -19,6 +20,7 @@ from lightkube.resources.core_v1 import Pod
 from tests.support.kubernetes.control_plane import ControlPlane
 from tests.support.kubernetes.gates import pods_socket
 from weightline.agent.kernel import check, libc
+from weightline.common.threads import in_thread
 from weightline.kubernetes.csi import protocol
 from weightline.kubernetes.csi.process import socket_path
 from weightline.kubernetes.gate.watching import follow
@@ -28,6 +30,8 @@ from weightline.lab.cluster import LocalCluster
 CALL_S = 120.0
 FIRST_PAUSE_S, MOST_PAUSE_S = 0.5, 122.0
 """The real kubelet's limit on a call, and its pauses after failures."""
+CREATE_AGAIN_S = 10.0
+"""Its pause after a container was held back for too long."""
 STARTING_AT_ONCE = 24
 _MNT_DETACH = 2
 
@@ -125,13 +129,21 @@ class Kubelets:
         await asyncio.gather(
             *(self._insist(pod, "NodePublishVolume", t, volume_context=a | named) for t, a in volumes.items())
         )
-        # As the runtime does, and so has the copies checked.
-        folders = [await asyncio.to_thread(target.resolve, strict=True) for target in volumes]
+        folders = [await self._follow(pod, target) for target in volumes]
         self.on_mounted(pod, {a["version"]: at for a, at in zip(volumes.values(), folders, strict=True)})
         running = {"metadata": {"uid": about.uid}, "status": {"phase": "Running"}}
         async with self._patching:
             with suppress(ApiError):
                 await self._kube.patch(Pod.Status, about.name, running, namespace=about.namespace)
+
+    async def _follow(self, pod: Pod, link: Path) -> Path:
+        """As a node's runtime does, which has the copies checked. No Pod waits for another's thread."""
+        while True:
+            try:
+                return await in_thread("runtime", partial(link.resolve, strict=True))
+            except BlockingIOError as error:
+                self.failures.append(f"{pod.metadata.name}: {error}")
+            await asyncio.sleep(CREATE_AGAIN_S)
 
     async def _insist(self, pod: Pod, method: str, target: Path, **more: object) -> None:
         request = {"volume_id": f"{pod.metadata.uid}-{target.parent.name}", "target_path": str(target)} | more

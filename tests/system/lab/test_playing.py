@@ -2,6 +2,7 @@
 
 import json
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 
@@ -16,6 +17,9 @@ from tests.support.clusters.workloads import (
     two_sites,
     write_workload,
 )
+from weightline.lab.bench import crossings
+from weightline.lab.bench.run import bench_new_cluster
+from weightline.lab.workloads.model import load
 
 A, B, C = model("a:1", 2 * MB, 1), model("b:1", 2 * MB, 2), model("c:1", 2 * MB, 3)
 
@@ -205,3 +209,13 @@ def test_files_of_any_name_are_played_although_their_bytes_are_random(play):
     files = [{"path": f"{n}/generation_config.json", "bytes": 50, "content": n} for n in range(1, 600)]
     result = play(lone_fleet(1), [A | {"files": files}], [start(0, "a:1")])
     assert (result["starts"], result["failed"], result["refused"], result["violations"]) == (1, 0, 0, 0)
+
+
+def test_what_a_deleted_version_cost_a_site_is_known_from_one_listing_of_the_origin(tmp_path, monkeypatch):
+    listings = Mock(wraps=crossings.OriginDisk)
+    monkeypatch.setattr(crossings, "OriginDisk", listings)
+    events = [start(0, "a:1", hold_s=0), *(event(15, "delete", name) for name in ("a:1", "b:1", "c:1"))]
+    workload = load(write_workload(tmp_path, two_sites(), [A, B, C], events))
+    summary = bench_new_cluster(workload, "weightline", tmp_path, False, print).summary
+    assert summary.sites["near"].versions["a:1"].received_bytes >= 2 * MB
+    assert listings.call_count == 1

@@ -7,7 +7,7 @@ from weightline.lab.bench.origin_disk import OriginDisk
 from weightline.lab.cluster import LocalCluster
 from weightline.lab.workloads.fleet import ORIGIN
 from weightline.lab.workloads.summary import Crossings
-from weightline.origin.layout import id_in
+from weightline.origin.layout import copy_at, id_in
 from weightline.records.deltas import all_stored
 from weightline.records.names import version_of
 
@@ -20,29 +20,29 @@ class CrossingMeter:
         self._tag = tag
         self._before: Crossings = Counter()
         self._versions_of: defaultdict[str | None, dict[str, None]] = defaultdict(dict)
-        """By the id of a file's copy at the origin."""
+        """By a file's SHA-256."""
 
     def begin(self) -> None:
         self._before = self._counts()
 
     def note_versions(self, versions: Collection[str]) -> None:
-        """Takes the versions saved so far. Call it before a purge, too."""
-        copies, origin = defaultdict(list), OriginDisk(self._cluster.layout.disk(ORIGIN))
-        for copy in origin.copies():
-            copies[copy.sha256].append(copy.id)
+        """Takes the versions saved so far. Their claims outlast a purge, but not the origin's disk."""
+        origin = OriginDisk(self._cluster.layout.disk(ORIGIN))
         for version in versions:
             claim = origin.claim(version + self._tag)
-            files = all_stored(claim.manifest, claim.delta).files if claim else ()
-            for copy_id in (each for file in files for each in copies[file.sha256]):
-                self._versions_of[copy_id][version] = None
+            for file in all_stored(claim.manifest, claim.delta).files if claim else ():
+                self._versions_of[file.sha256][version] = None
 
     def read(self, started: Collection[tuple[str, str]]) -> Crossings:
         """A file of several versions counts for one that was `started` in the site that received it."""
         crossings: Crossings = Counter()
-        for (sender, receiver, subject), count in (self._counts() - self._before).items():
+        counts = self._counts()
+        # Whoever reads a file's bytes has first read its record, whose key has both.
+        hashes = {copy.id: copy.sha256 for *_, key in counts if key and (copy := copy_at(key))}
+        for (sender, receiver, subject), count in (counts - self._before).items():
             version = subject and version_of(subject).removesuffix(self._tag)
             if sender == ORIGIN:
-                owners = self._versions_of.get(id_in(subject or ""), {})
+                owners = self._versions_of.get(hashes.get(id_in(subject or "") or ""), {})
                 version = min(owners, key=lambda owner: (receiver, owner) not in started, default=None)
             crossings[sender, receiver, version] += count
         return crossings

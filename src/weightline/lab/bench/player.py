@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from weightline.client import Client
 from weightline.lab.bench.replicas import PlayedReplica
+from weightline.lab.bench.roster import Roster
 from weightline.lab.bench.runtimes import RELOADING_RUNTIME, RUNTIME
 from weightline.lab.bench.updating import PlayedDeployment
 from weightline.lab.bench.versions import Versions
@@ -96,15 +97,15 @@ class Player:
         """Those that have begun, by model."""
         self._outcomes: dict[int, Outcome] = {}
         """By the `id` of an event that is not a start."""
-        self._calls: list[Future[None]] = []
+        self._calls: set[Future[None]] = set()
         """Those that the run must wait for."""
         self._requests: defaultdict[str | None, list[Future[None]]] = defaultdict(list)
         """The calls for replicas, by label."""
         self._detach_at: list[tuple[float, str, str, str]] = []
         self._attached: Counter[str] = Counter()
-        self._unsettled: dict[tuple[str, str], PlayedReplica] = {}
-        self._held: dict[tuple[str, str], PlayedReplica] = {}
-        """Both by site and id."""
+        self._roster = Roster()
+        self._watching = {e.of: threading.Lock() for e in workload.events if isinstance(e, AttachEvent)}
+        """By label. Of the attachments that wait for its first replica, only one keeps looking."""
         self._updated = workload.updated_labels()
         self._deployments: list[PlayedDeployment] = []
         self._lock = threading.Lock()
@@ -192,7 +193,7 @@ class Player:
                 break
             match event:
                 case StartEvent():
-                    self._requests[event.label].append(self._await(partial(self._start, event)))
+                    self._request(event.label, partial(self._start, event))
                 case AttachEvent():
                     self._await(partial(self._attach, event))
                 case UpdateEvent():
@@ -215,17 +216,16 @@ class Player:
         self._last_change_s = self.now_s()
         while not self._over.wait(_TICK_S) and self.now_s() < self._last_change_s + patience_s:
             with self._lock:
-                self._calls = [call for call in self._calls if not call.done()]
                 self._last_change_s = max(
                     [self._last_change_s, *(each.changed_s for each in self._deployments)]
                 )
                 is_busy = self._calls or any(each.is_awaited for each in self._deployments)
-                if not is_busy and not any(map(self._is_awaited, self._unsettled.values())):
+                if not is_busy and not any(map(self._is_awaited, self._roster.unsettled())):
                     return
 
-    def _all_held(self) -> list[PlayedReplica]:
-        deployed = (replica for each in list(self._deployments) for replica in list(each.held.values()))
-        return [*list(self._held.values()), *deployed]
+    def _all_held(self, label: str | None = None) -> list[PlayedReplica]:
+        deployments = (each for each in list(self._deployments) if label in (None, each.event.label))
+        return [*self._roster.held(label), *(r for each in deployments for r in list(each.held.values()))]
 
     def _is_awaited(self, replica: PlayedReplica) -> bool:
         return replica.event.expect != "answered" or self.now_s() < replica.due_s + _WATCHED_FOR_S
@@ -243,9 +243,14 @@ class Player:
 
     def _await(self, work: Callable[[], None]) -> Future[None]:
         """Submits work that the run must not end without."""
-        with self._lock:
-            self._calls.append(call := self._submit(work))
+        self._calls.add(call := self._submit(work))
+        call.add_done_callback(self._calls.discard)
         return call
+
+    def _request(self, label: str | None, ask: Callable[[], None]) -> None:
+        self._roster.count_request(label, 1)
+        self._requests[label].append(call := self._await(ask))
+        call.add_done_callback(lambda _: self._roster.count_request(label, -1))
 
     def _call_at(self, at_s: float, call: Callable[[], None]) -> None:
         if at_s > 0 and not self._over.wait(max(0.0, at_s - self.now_s())):
@@ -358,12 +363,11 @@ class Player:
             starts = []
             for replica in replicas:
                 replica.refusal = error.reason
-        with self._lock:
-            for replica in replicas:
-                replica.answer_s = self.now_s() - asked_s
-            for replica, first in zip(replicas, starts, strict=False):
-                replica.first = first
-                self._unsettled[site, first.id] = replica
+        for replica in replicas:
+            replica.answer_s = self.now_s() - asked_s
+        for replica, first in zip(replicas, starts, strict=False):
+            replica.first = first
+            self._roster.add((site, first.id), replica)
         self._trackers[site].follow(starts)
 
     def _on_change(self, site: str, start: StartView) -> None:
@@ -371,43 +375,33 @@ class Player:
         if start.state in (State.QUEUED, State.PLACED):
             return
         with self._lock:
-            if replica := self._unsettled.pop((site, start.id), None):
+            if replica := self._roster.unsettled_one(key := (site, start.id)):
                 replica.settled = start
                 if start.running_at is not None:
                     replica.ready_s = now_s
                     replica.until_s = min(replica.until_s, now_s + replica.event.hold_s)
-                    self._held[site, start.id] = replica
-            ended = self._held.pop((site, start.id), None) if start.state in ENDED_STATES else None
+                self._roster.settle(key)
+            ended = self._roster.release(key) if start.state in ENDED_STATES else None
             gave_way = start.reason is not None and start.reason.cause == PREEMPTED
             if ended and now_s < ended.until_s and not (gave_way or self._over.is_set()):
                 again = PlayedReplica(ended.event, now_s, site, until_s=ended.until_s, replaces=True)
-                self._calls.append(self._submit(partial(self._ask_for, [again])))
-                self._requests[again.event.label].append(self._calls[-1])
-
-    def _take_held(self, until_s: float) -> dict[str, list[str]]:
-        """Gives up the replicas whose holds end by then. Returns their ids by site."""
-        due = defaultdict(list)
-        with self._lock:
-            for site, start_id in [key for key, replica in self._held.items() if replica.until_s <= until_s]:
-                del self._held[site, start_id]
-                due[site].append(start_id)
-        return due
+                self._request(again.event.label, partial(self._ask_for, [again]))
 
     def _stop_all(self) -> None:
-        for site, ids in self._take_held(math.inf).items():
+        for site, ids in self._roster.release_until(math.inf).items():
             stopping = self._insist(partial(self._clients[site].stop, ids))
             self._trackers[site].wait(stopping, until=(), timeout_s=_RETRY_FOR_S)
         self._over.wait(_SETTLE_S)
 
     def _stop_when_due(self) -> None:
         while not self._over.wait(_TICK_S):
-            for site, ids in self._take_held(self.now_s()).items():
+            for site, ids in self._roster.release_until(self.now_s()).items():
                 self._submit(partial(self._stop, site, ids))
-            with self._lock:
-                while self._detach_at and self._detach_at[0][0] <= self.now_s():
+            while self._detach_at and self._detach_at[0][0] <= self.now_s():
+                with self._lock:
                     _, site, start_id, name = heappop(self._detach_at)
                     self._attached[start_id] -= 1
-                    self._submit(partial(self._detach, site, start_id, name))
+                self._submit(partial(self._detach, site, start_id, name))
 
     def _stop(self, site: str, ids: list[str]) -> None:
         self._trackers[site].forget(ids)
@@ -489,15 +483,19 @@ class Player:
 
     def _running(self, label: str, tried: set[str]) -> list[StartView]:
         """Waits for as long as one may yet come to run."""
-        while True:
-            with self._lock:
-                held = (each.settled for each in self._all_held() if each.event.label == label)
-                running = [start for start in held if start and start.id not in tried]
-                is_asked = not all(call.done() for call in self._requests[label])
-                is_coming = is_asked or any(each.event.label == label for each in self._unsettled.values())
+
+        def look() -> list[StartView] | None:
+            is_coming = self._roster.is_coming(label)
             is_coming |= any(each.is_awaited and each.event.label == label for each in self._deployments)
-            if running or not is_coming or self._over.wait(_TICK_S):
-                return running
+            held = (each.settled for each in self._all_held(label))
+            running = [start for start in held if start and start.id not in tried]
+            return running if running or not is_coming else None
+
+        if (running := look()) is None:
+            with self._watching[label]:
+                while (running := look()) is None and not self._over.wait(_TICK_S):
+                    pass
+        return running or []
 
     def _attach_to_one(self, played: PlayedReplica, running: list[StartView], tried: set[str]) -> None:
         """Chooses as `--replicas` would: a replica that holds the copy, and then the emptiest."""

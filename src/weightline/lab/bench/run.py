@@ -137,7 +137,6 @@ class _Run:
             )
         self._player = Player(clients, workload, versions, self._do_fault, has_runtime=is_own)
         self.replicas = self._player.replicas
-        versions.before_purge = self._note_versions
 
     def prepare(self, release: Release) -> None:
         self._say("publishing")
@@ -212,7 +211,8 @@ class _Run:
         return self._faults.do(alike, over) if self._faults else []
 
     def _before_kill(self, names: list[str]) -> None:
-        self._note_versions()
+        if ORIGIN in names:
+            self._note_versions()
         self._disk_reads.expect_restart(names)
         for meters in self._meters.values():
             if ORIGIN in names:

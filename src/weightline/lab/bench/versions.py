@@ -3,7 +3,7 @@
 import shutil
 import threading
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -33,7 +33,6 @@ class Versions:
         self.sources = write_models(workload.models, folder)
         self.digests: dict[str, str] = {}
         """By name, what a server must find."""
-        self.before_purge: Callable[[], None] = lambda: None
         self._run_folder = folder.parent
         self._clients = clients
         self._cluster_files = cluster_files
@@ -86,5 +85,4 @@ class Versions:
 
     def delete(self, site: str, name: str) -> None:
         self.retire(site, name)
-        self.before_purge()
         self._clients[site].purge(name + self.tag)
