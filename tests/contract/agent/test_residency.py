@@ -199,6 +199,21 @@ def test_a_fetched_file_is_proven_with_no_second_hash_until_it_is_written(subjec
     assert subject.check() == (False, SIZE)
 
 
+@pytest.mark.parametrize("meanwhile", ["nothing", "rot", "rot that another program reads in"])
+def test_a_block_that_left_the_cache_during_its_fetch_is_read_and_the_others_are_not(on_loop, meanwhile):
+    subject, disk = on_loop
+    lease = subject.fetch()
+    if meanwhile != "nothing":
+        disk.rot(CONTENT[5 * BLOCK_BYTES :][:64])
+    os.posix_fadvise(lease.fileno(), 5 * BLOCK_BYTES, BLOCK_BYTES, os.POSIX_FADV_DONTNEED)
+    assert 0 in kernel.cached_pages(lease.fileno(), 5 * BLOCK_BYTES, BLOCK_BYTES)
+    assert subject.adopt(lease)
+    if meanwhile == "rot that another program reads in":
+        assert subject.path.read_bytes() != CONTENT
+    passed, read_bytes = subject.check()
+    assert passed == (meanwhile == "nothing") and BLOCK_BYTES <= read_bytes < SIZE / 2
+
+
 def test_mending_one_block_of_a_fetched_file_hides_no_rot_in_the_next(on_loop):
     subject, disk = on_loop
     assert subject.adopt(subject.fetch())

@@ -30,6 +30,7 @@ from io import FileIO
 from itertools import count
 from typing import IO, Any, NamedTuple, cast
 
+from weightline.agent import kernel
 from weightline.agent.store.leases import Lease
 from weightline.agent.store.mapper import PROCESS_NAME, TWIN_NAME
 from weightline.common.cgroups import usable_cores
@@ -57,6 +58,8 @@ _NO_LOCK = "lock {} in memory, so starts wait for the disk"
 LOCK_WAIT_S = 1.0
 PROVING_ROUNDS = 5
 _MAPPER = light_python("weightline.agent.store.mapper")
+_Span = tuple[int, int, int]
+"""A file's number, a start and a stop."""
 
 
 class BlockHashes:
@@ -275,9 +278,8 @@ class MappedFile:
         twin, number = self._residency.new_place(TWIN_NAME)
         lockers.add(twin)
         try:
-            parts = (
-                _parts({number: self.proven.entry.bytes}) if twin.call(("borrow", number, path))[0] else []
-            )
+            whole = number, 0, self.proven.entry.bytes
+            parts = _parts([whole]) if twin.call(("borrow", number, path))[0] else []
             is_whole = all(twin.call(*(("populate", *part) for part in parts)))
             return is_whole and twin.call(("lock", number, job)) == [True]
         finally:
@@ -446,23 +448,40 @@ def _identity(status: os.stat_result) -> tuple[int, ...]:
     return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
 
 
-def _parts(sizes: dict[int, int]) -> list[tuple[int, int, int]]:
-    """Shares the populating of files out among threads: a file's number, a start and a stop for each."""
-    step = max(POPULATE_BYTES, -(-sum(sizes.values()) // (POPULATING_THREADS * BLOCK_BYTES)) * BLOCK_BYTES)
-    return [(n, at, min(at + step, size)) for n, size in sizes.items() for at in range(0, size, step)]
+def _parts(spans: list[_Span]) -> list[_Span]:
+    """Shares the populating of files out among threads."""
+    total = sum(stop - start for _, start, stop in spans)
+    step = max(POPULATE_BYTES, -(-total // (POPULATING_THREADS * BLOCK_BYTES)) * BLOCK_BYTES)
+    return [(n, at, min(at + step, stop)) for n, start, stop in spans for at in range(start, stop, step)]
+
+
+def _cached_spans(number: int, file: FetchedFile) -> list[_Span]:
+    """The runs of blocks that are wholly in the page cache. None if too much has left it. Raises OSError."""
+    descriptor, size = file.lease.fileno(), file.mapped.proven.entry.bytes
+    if kernel.is_on_tmpfs(descriptor):
+        return [(number, 0, size)]
+    pages, spans, start = kernel.cached_pages(descriptor, 0, size), [], 0
+    while start < size:
+        absent = pages.find(0, start // mmap.PAGESIZE)
+        stop = size if absent < 0 else absent * mmap.PAGESIZE // BLOCK_BYTES * BLOCK_BYTES
+        spans += [(number, start, stop)] * (stop > start)
+        start = stop + BLOCK_BYTES
+    return spans if sum(stop - start for _, start, stop in spans) >= (1 - LOST_SHARE) * size else []
 
 
 def _map_cached(mapper: Mapper, numbers: list[int], fetched: Sequence[FetchedFile]) -> list[FetchedFile]:
-    """Maps the files, and returns those whose pages all came from the cache. Raises OSError.
+    """Maps the files, and returns those whose mapped pages all came from the cache. Raises OSError.
 
+    A block that has left the cache stays a hole, so that the pin hashes it and not its whole file.
     Each step covers all the files, since a change of protection waits for every thread that is mapping pages.
     """
     files = dict(zip(numbers, fetched, strict=True))
-    parts = _parts({number: file.mapped.proven.entry.bytes for number, file in files.items()})
+    parts = _parts([span for number, file in files.items() for span in _cached_spans(number, file)])
     mapper.call(*(("adopt", number, file.lease) for number, file in files.items()))
     cached = mapper.call(*(("populate", *part) for part in parts))
     leased = mapper.call(*(("seal", number) for number in files))
     doubted = {part[0] for part, found in zip(parts, cached, strict=True) if not found}
+    doubted |= files.keys() - {part[0] for part in parts}
     return [
         file
         for (number, file), held in zip(files.items(), leased, strict=True)
