@@ -75,7 +75,7 @@ class Breakdown:
 
     def read(self, cluster: LocalCluster, replicas: Sequence[PlayedReplica]) -> None:
         """Only replicas of one machine that had to fetch are counted."""
-        steps = {log.stem: _steps_in(log) for log in cluster.layout.logs.glob("m*.log")}
+        steps = {log.stem: steps_in(log) for log in cluster.layout.logs.glob("m*.log")}
         rows = []
         for replica in replicas:
             start = replica.settled
@@ -130,7 +130,7 @@ class Breakdown:
             )
 
 
-def _steps_in(log: Path) -> dict[str, dict[str, float]]:
+def steps_in(log: Path) -> dict[str, dict[str, float]]:
     """When the agent first began to fetch each version, had fetched it, and launched it."""
     steps: defaultdict[str, dict[str, float]] = defaultdict(dict)
     for line in log.read_text(errors="replace").splitlines():

@@ -1,4 +1,4 @@
-"""Plays a workload as Kubernetes Pods, and times each from its creation to its mount.
+"""Plays a workload as Kubernetes Pods, and times each from its creation until its container may start.
 
     unshare -m python -m bench.kubernetes.pods standard-burst
     unshare -m python -m bench.kubernetes.pods mixed-lab --no-gate
@@ -7,6 +7,7 @@ The API server, scheduler and controller manager are real and have their default
 gate controllers and each node's CSI driver are real too. One process stands in for the kubelets. A large
 start is a Deployment, scaled with kubectl, and a small one is single Pods. It prints one line of JSON.
 The drivers really mount, so run it as root in a mount namespace of its own, as above.
+To time another checkout, run this with that checkout's `.venv/bin/python`.
 """
 
 import argparse
@@ -17,7 +18,8 @@ import sys
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext, suppress
+from contextlib import suppress
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from statistics import fmean
@@ -28,6 +30,7 @@ from lightkube import ApiError
 from lightkube.resources.apps_v1 import Deployment
 from lightkube.resources.core_v1 import Pod
 
+from bench.bursts.breakdown import steps_in
 from tests.support.kubernetes.control_plane import ControlPlane, control_plane, pod, pod_spec
 from tests.support.kubernetes.gates import join_kubernetes, running_gates
 from tests.support.kubernetes.kubelets import Kubelets, running_kubelets
@@ -70,6 +73,8 @@ class Player:
         self.waits: list[float] = []
         self.origin_bytes: list[int] = []
         self.waits_by_gate: dict[str, list[float]] = defaultdict(list)
+        self.steps: list[tuple[str, str, list[float]]] = []
+        """Each measured Pod's node and version, and when it was created, bound, mounted and let start."""
         self.wrong = self.missing = 0
         self._workload = workload
         self._models = {model.version: model for model in workload.models}
@@ -85,12 +90,12 @@ class Player:
         self._checkers = ThreadPoolExecutor(4)
         self._calls = asyncio.Semaphore(16)
 
-    async def fill_disks(self, cluster: LocalCluster) -> None:
-        """Call it before the kubelets run. It forks the agents, which abort if gRPC has begun here."""
-        workload = self._workload
-        with preloading(cluster, workload, self._sources) if workload.preload else nullcontext():
-            for model in workload.published_at_outset():
-                await self._publish(model.version)
+    def fill_disks(self, cluster: LocalCluster) -> None:
+        """It restarts the agents. Call it before the kubelets run: a fork aborts once gRPC has begun."""
+        with preloading(cluster, self._workload, self._sources):
+            for model in self._workload.published_at_outset():
+                self._save(model.version)
+                self._published[model.version].set()
 
     async def play(self, kubelets: Kubelets, meters: Meters) -> None:
         workload = self._workload
@@ -143,15 +148,15 @@ class Player:
         await asyncio.sleep(at - time.monotonic())
         await asyncio.to_thread(meters.begin)
 
-    async def _publish(self, version: str) -> None:
+    def _save(self, version: str) -> None:
         model, source = self._models[version], self._sources[version]
-        await asyncio.to_thread(self._client.publish, version, source, gpus=model.gpus, warm=model.warm)
-        self._published[version].set()
+        self._client.publish(version, source, gpus=model.gpus, warm=model.warm, allow_incomplete=True)
 
     async def _do(self, name: str, event: Event) -> None:
         match event:
             case PublishEvent():
-                await self._publish(event.version)
+                await asyncio.to_thread(self._save, event.version)
+                self._published[event.version].set()
             case RetireEvent():
                 await asyncio.to_thread(self._client.retire, event.version)
             case StartEvent():
@@ -201,6 +206,9 @@ class Player:
         ends_at = time.monotonic() + event.hold_s
         if event.at_s >= self._workload.measure_from_s:
             self.waits.append(wait_s)
+            kubelets, uid = self._kubelets, mounted.metadata.uid
+            times = [each[uid] for each in (kubelets.seen_at, kubelets.bound_at, kubelets.mounted_at)]
+            self.steps.append((mounted.spec.nodeName, event.version, [*times, times[0] + wait_s]))
             reasons = (each.reason for each in mounted.status.conditions if each.type == GATE)
             self.waits_by_gate[next(reasons, "NoGate")].append(wait_s)
         found = await asyncio.get_running_loop().run_in_executor(self._checkers, digest_of, folder)
@@ -221,13 +229,12 @@ class Player:
 async def measure(
     workload: Workload, cluster: LocalCluster, plane: ControlPlane, gated: bool
 ) -> dict[str, object]:
-    nodes = join_kubernetes(cluster, plane)
-    say(f"{len(nodes)} agents serve Pods")
     cluster_file = cluster.layout.cluster_file
     with cluster.client() as client, running_gates(cluster_file, plane):
         meters = Meters(client, ClusterFile.load(cluster_file))
         player = Player(workload, client, plane, cluster.layout.root, gated)
-        await player.fill_disks(cluster)
+        nodes = join_kubernetes(cluster, plane, partial(player.fill_disks, cluster))
+        say(f"{len(nodes)} agents serve Pods")
         async with running_kubelets(cluster, plane, nodes) as kubelets:
             say("the drivers are up")
             await player.play(kubelets, meters)
@@ -250,6 +257,7 @@ async def measure(
         "origin_mb_by_period": [round((b - a) / 1e6) for a, b in pairwise([0, *player.origin_bytes[:20]])],
         "sources_left": _sources_left(cluster),
         "fetched_bytes": meters.fetched_bytes,
+        "half_90_last_s": _phases(cluster, player.steps),
         "floor_s": round(floor, 2),
         "wait_p50_s": round(percentile(waits, 0.5), 3),
         "wait_p99_s": round(percentile(waits, 0.99), 3),
@@ -257,6 +265,18 @@ async def measure(
         "p99_over_floor": round(percentile(waits, 0.99) / floor, 3),
         "mean_over_floor": round(mean / floor, 3),
     }
+
+
+def _phases(cluster: LocalCluster, steps: list[tuple[str, str, list[float]]]) -> dict[str, list[float]]:
+    """When the Pods had got how far, counted from the first one's creation. It suits a single burst."""
+    zero, to_monotonic = min(times[0] for *_, times in steps), time.monotonic() - time.time()
+    phases = defaultdict(list)
+    for node, version, (created, bound, mounted, started) in steps:
+        logged = {k: at + to_monotonic for k, at in steps_in(cluster.layout.log(node))[version].items()}
+        found = {"created": created, **logged, "bound": bound, "mounted": mounted, "checked": started}
+        for phase, at in found.items():
+            phases[phase].append(at - zero)
+    return {name: [round(percentile(at, share), 2) for share in (0.5, 0.9, 1)] for name, at in phases.items()}
 
 
 def _sources_left(cluster: LocalCluster) -> dict[str, int]:

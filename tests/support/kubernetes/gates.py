@@ -4,7 +4,7 @@ import json
 import os
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -29,7 +29,9 @@ def gate_token(cluster_file: Path) -> str:
     return config.load(tokens_file, config.Tokens).gate[0]
 
 
-def join_kubernetes(cluster: LocalCluster, plane: ControlPlane) -> list[str]:
+def join_kubernetes(
+    cluster: LocalCluster, plane: ControlPlane, restart: Callable[[], None] | None = None
+) -> list[str]:
     """Gives every machine a Node of its name, and restarts its agent to serve Pods. Returns the names."""
     names = [each.name for each in cluster.nodes(Kind.AGENT)]
     kube, gpus = plane.client(), cluster.layout.read_blueprint().options.gpus
@@ -38,7 +40,7 @@ def join_kubernetes(cluster: LocalCluster, plane: ControlPlane) -> list[str]:
         table = msgspec.toml.decode(path.read_bytes()) | {"pods_socket": str(pods_socket(cluster, name))}
         write_secret(path, msgspec.toml.encode(table))
         kube.create(node(name, gpus))
-    cluster.fault("restart", *names)
+    restart() if restart else cluster.fault("restart", *names)
     with cluster.client() as client:
         eventually(lambda: len(KubernetesCalls(client).read().nodes) == len(names))
         eventually(lambda: len(list(client.machines(state="ready"))) == len(names))

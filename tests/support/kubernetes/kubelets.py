@@ -49,6 +49,9 @@ class Kubelets:
         self.on_mounted: OnMounted = lambda *_: None
         self.seen_at: dict[str, float] = {}
         """When each Pod first showed in the watch, by UID, on the monotonic clock."""
+        self.bound_at: dict[str, float] = {}
+        self.mounted_at: dict[str, float] = {}
+        """The same for its node, and for its volumes, which come before the check for its container."""
         self.failures: list[str] = []
         self.drivers: dict[str, subprocess.Popen[bytes]] = {}
         self._cluster = cluster
@@ -97,7 +100,7 @@ class Kubelets:
         uid = pod.metadata.uid
         self.seen_at.setdefault(uid, time.monotonic())
         if pod.spec.nodeName in self._channels and uid not in self._deleted:
-            self._deleted[uid] = asyncio.Event()
+            self._deleted[uid], self.bound_at[uid] = asyncio.Event(), time.monotonic()
             self._tasks.create_task(self._run(pod))
 
     def _forget(self, name: str, uid: str) -> None:
@@ -129,6 +132,7 @@ class Kubelets:
         await asyncio.gather(
             *(self._insist(pod, "NodePublishVolume", t, volume_context=a | named) for t, a in volumes.items())
         )
+        self.mounted_at[about.uid] = time.monotonic()
         folders = [await self._follow(pod, target) for target in volumes]
         self.on_mounted(pod, {a["version"]: at for a, at in zip(volumes.values(), folders, strict=True)})
         running = {"metadata": {"uid": about.uid}, "status": {"phase": "Running"}}

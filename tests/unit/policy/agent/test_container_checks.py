@@ -155,3 +155,25 @@ def test_a_first_container_is_refused_rot_that_came_while_an_init_container_ran(
     scene.wait(25)
     refusal = start_container(scene, request="first")
     assert refusal and refusal.cause == COPY_DAMAGED
+
+
+@pytest.mark.parametrize("direct_io", [False, True])
+@pytest.mark.parametrize("late_s", [0, 1, 60])
+def test_the_fetch_that_a_pod_has_waited_for_is_no_read_for_its_first_container(
+    late_s: int, direct_io: bool
+) -> None:
+    """Its pages are right, but nothing keeps them in memory for a container, or holds its direct reads."""
+    scene = Scene(memory_bytes=1000 * MB)
+    ask(scene, "pod", model := manifest_of("m:1", a=300 * MB, b=300 * MB))
+    scene.place(commit_claim(scene))
+    while "pod/0" not in scene.agent.volume_answers:
+        scene.agent.chores()[0]()
+    assert scene.agent.volume_answers.pop("pod/0") is None
+    scene.agent.mount("pod/0", model.version)
+    scene.agent.rot_beneath("b")
+    scene.now += late_s + 0.01
+    scene.agent.tell(events.ContainerStarting("pod/0", direct_io, "first"))
+    while "pod/0" not in scene.agent.volume_answers:
+        scene.agent.chores()[-1]()  # The read behind the mount takes longest.
+    refusal = scene.agent.volume_answers["pod/0"]
+    assert refusal and refusal.cause == COPY_DAMAGED
