@@ -87,7 +87,7 @@ class AttachmentWorld(World):
         fails = self.storm is not None and self.rng.random() < 0.1
         if fails and wanted.goal is Goal.GONE:
             self.referee.hook_failed(agent.hooks[-1][0])
-            self.referee.harmed.add(agent.name)
+            self.referee.harmed.add(agent.hooks[-1][0])
         return fails
 
     async def _autoscale(self) -> None:
@@ -150,7 +150,7 @@ class AttachmentWorld(World):
             for agent in (machine.agent for machine in self.machines):
                 for id, server in list(agent.servers.items()):
                     if any(key[0] == POISON and x.step is Step.LOADED for key, x in server.loads.items()):
-                        self.referee.harmed.add(agent.name)
+                        self.referee.harmed.add(id)
                         agent.end_server(id)
 
     def _remedies(self) -> list[commands.Command]:

@@ -36,7 +36,7 @@ def _with_hardware(kind: type[World]) -> type[World]:
             if breaks := is_on_bad_gpu or (
                 start.spec.version == BAD.version and self._bad_model_fails(start)
             ):
-                self.referee.harmed.add(start.machine)
+                self.referee.harmed.add(start.name)
             return breaks
 
         async def _now_and_then(self, fault) -> None:
@@ -61,10 +61,10 @@ def _with_hardware(kind: type[World]) -> type[World]:
             if machine.name in self._afflicted:
                 return
             self._afflicted.add(machine.name)
-            self.referee.harmed.add(machine.name)
-            machine.agent.disk_fails = lambda: True
-            machine.process.context.run(machine.tell, events.StoreReplaced())
-            await lasting()
+            with self.referee.fault(machine.name, harms=True):
+                machine.agent.disk_fails = lambda: True
+                machine.process.context.run(machine.tell, events.StoreReplaced())
+                await lasting()
             self.counts["failed stores"] += bool(self.referee.state.store_failure(machine.name))
             machine.agent.disk_fails = lambda: False
             self._afflicted.remove(machine.name)

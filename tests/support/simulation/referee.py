@@ -1,7 +1,9 @@
 """The invariants that join the catalog with what the agents do, checked after each commit and agent step."""
 
 import asyncio
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
 from math import inf
 
 from tests.support.agent.fake_agent import FakeAgent
@@ -12,15 +14,21 @@ from weightline.records.reports import Phase, Report
 from weightline.records.starts import Start, State, member_id
 from weightline.records.versions import Version
 
+AFTERMATH_S = 5.0
+"""How long a fault may still show once it is over."""
+
 
 class Referee(CommitChecker):
     def __init__(self) -> None:
         super().__init__()
         self.agents: dict[str, FakeAgent] = {}
         self.harmed: set[str] = set()
-        """Machines that suffered a fault which can end a server."""
-        self.disturbed: set[str] = set()
-        """Those that suffered any fault."""
+        """The starts and servers that a fault has struck, and that may therefore fail."""
+        self.rotten: set[str] = set()
+        """The machines on which a file has been damaged."""
+        self._harming: Counter[str] = Counter()
+        self._disturbed_until: dict[str, float] = {}
+        """When the latest fault of each machine or controller ended."""
         self.out_of_time: dict[str, float] = {}
         """From when each machine with a deadline may stop its servers unasked."""
         self.on_step: Callable[[Start], None] = lambda _: None
@@ -35,6 +43,23 @@ class Referee(CommitChecker):
         self.adopted: dict[str, str] = {}
         """The latest start of each server that has had several."""
 
+    @contextmanager
+    def fault(self, node: str, harms: bool = False) -> Iterator[None]:
+        """While it lasts. One that `harms` can end the servers that the machine has meanwhile."""
+        self._disturbed_until[node] = inf
+        self._harming[node] += harms
+        if harms:
+            self.harmed.update(self.state.starts_on.get(node, ()))
+        yield
+        self._harming[node] -= harms
+        self._disturbed_until[node] = asyncio.get_running_loop().time()
+
+    def _was_disturbed(self, machines: Collection[str]) -> bool:
+        """Whether a fault has lately struck one of them, or a controller."""
+        since = asyncio.get_running_loop().time() - AFTERMATH_S
+        nodes = (node for node, until in self._disturbed_until.items() if until >= since)
+        return any(node in machines or node not in self.agents for node in nodes)
+
     def reported(self, report: Report) -> None:
         for held in report.holdings:
             if held.phase is Phase.PINNED:
@@ -46,11 +71,14 @@ class Referee(CommitChecker):
         now = asyncio.get_running_loop().time()
         mark = start.machine, start.attempt, progress.phase, progress.done_bytes
         last_mark, since, last_seen = self._shown.get((viewer, start.name), (None, now, now))
+        # These say only that something is wrong, which without a fault is no excuse.
+        is_bare = reason and reason.code in (Code.STALLED, Code.MACHINE_SILENT) and reason.cause is None
+        is_explained = self._was_disturbed(start.machines) if is_bare else reason
         # Between two looks that are far apart, it may have moved and come back to the same mark.
-        if reason or mark != last_mark or now - last_seen > 3:
+        if is_explained or mark != last_mark or now - last_seen > 3:
             since = now
         self._shown[viewer, start.name] = mark, since, now
-        assert now - since < 10, f"{start.name} showed no progress and no reason for 10 s"
+        assert now - since < 10, f"{start.name} showed no progress and no reason for 10 s: {reason}"
 
     def check_servers(self, machine: str) -> None:
         for launched_as, server in self.agents[machine].servers.items():
@@ -82,6 +110,8 @@ class Referee(CommitChecker):
 
     def check_start(self, old: Start | None, new: Start) -> None:
         super().check_start(old, new)
+        if self._harming[new.machine]:
+            self.harmed.add(new.name)
         if new.group and not (old and old.state is new.state):
             self.on_step(new)
         if new.state is State.QUEUED or new.group:
@@ -113,10 +143,17 @@ class Referee(CommitChecker):
     def check_end(self, start: Start) -> None:
         super().check_end(start)
         if start.state is State.FAILED and start.placed_at:
-            is_given_up = start.group and start.reason.code is Code.MACHINE_SILENT
-            causes = self.harmed | self.disturbed if is_given_up else self.harmed
-            assert causes.intersection(start.machines), f"{start.name} failed with no cause: {start.reason}"
+            assert self.may_fail(start), f"{start.name} failed with no cause: {start.reason}"
         if start.state is State.LOST:
             self._told_to_stop.add(start.name)
         if start.machine:
             self.check_servers(start.machine)
+
+    def may_fail(self, start: Start) -> bool:
+        if start.group and start.reason.code is Code.MACHINE_SILENT:
+            return not self._disturbed_until.keys().isdisjoint(start.machines)
+        ids = {start.name, start.server_id}
+        if start.group:
+            ids = {member_id(id, rank) for id in ids for rank in range(len(start.machines))}
+        is_damaged = start.reason.code is Code.DISK_ERROR and not self.rotten.isdisjoint(start.machines)
+        return is_damaged or not self.harmed.isdisjoint(ids)

@@ -38,7 +38,7 @@ class ReloadReferee(Referee):
     def hook_failed(self, machine: str) -> None:
         """Its agent may stop the server of the latest hook unasked."""
         server, _ = self.agents[machine].hooks[-1]
-        self.harmed.add(machine)
+        self.harmed.add(server)
         self._told_to_stop.add(self.adopted.get(server, server))
 
     def _check_endpoints(self, machine: str) -> None:

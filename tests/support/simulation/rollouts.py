@@ -9,10 +9,12 @@ from collections import Counter
 from random import Random
 
 from tests.support.policy.scheduling import Fleet, manifest
+from weightline.policy.scheduler.deployments.failures import MAX_PAUSE_S
 from weightline.records import commands
 from weightline.records.catalog import Change
 from weightline.records.deployments import CRASH_LOOP, Deployment, DeploymentChanges, RollLimits
 from weightline.records.machines import Duty
+from weightline.records.reasons import Code
 from weightline.records.starts import Start, StartSpec, State
 
 MB = 1_000_000
@@ -38,7 +40,7 @@ class JudgedFleet(Fleet):
         self._unhealthy_as_reported: set[str] = set()
         self._drains: dict[str, tuple[float, float]] = {}
         self._room_made_s: float | None = None
-        self._explained_s = 0.0
+        self._explained_s = self._tried_s = 0.0
         self._ready_s: dict[str, float] = {}
         self._before_halt: set[str] = set()
         self.proven: list[StartSpec] = []
@@ -88,6 +90,8 @@ class JudgedFleet(Fleet):
     def commit(self) -> list[Change]:
         before, earlier = {start.name: start for start in self.replicas}, self.catalog.deployments.get("chat")
         changes = super().commit()
+        if before.keys() != {start.name for start in self.replicas}:
+            self._tried_s = self.elapsed_s
         if deployment := self.catalog.deployments.get("chat"):
             for start in (start for start in self.replicas if start.state is State.RUNNING):
                 self._ready_s.setdefault(start.name, self.elapsed_s)
@@ -196,7 +200,12 @@ class JudgedFleet(Fleet):
         under_way = patient or any(
             s.state is not State.RUNNING or self.age_s(s) < young_s for s in self.replicas
         )
-        if deployment.reason or under_way or up_to_date >= deployment.replicas:
+        # Failures explain only the pause that follows them.
+        blames_servers = deployment.reason and deployment.reason.code is Code.SERVER_EXITED
+        is_idle = (
+            blames_servers and self.elapsed_s - max(self._tried_s, self.disturbed_s) > MAX_PAUSE_S + SLACK_S
+        )
+        if (deployment.reason and not is_idle) or under_way or up_to_date >= deployment.replicas:
             self._explained_s = self.elapsed_s
         assert self.elapsed_s - self._explained_s < 10, "no reason"
 

@@ -234,7 +234,7 @@ async def no_replica_is_confirmed_after_a_power_cut(stage: Stage, spared: int, l
         stage.network.kill(node.process, with_goodbye=False)
     for machine in stage.machines:
         machine.lose_power()
-    stage.referee.harmed.update(machine.name for machine in stage.machines)
+    stage.referee.harmed.update(stage.referee.state.starts)
     stage.consensus.has_quorum = False
     await asyncio.sleep(stage.rng.uniform(4, 20))
     stage.consensus.has_quorum = True

@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import ExitStack
 
 from tests.support.agent.fake_agent import Server
 from tests.support.simulation.groups import GroupWorld
@@ -33,12 +34,14 @@ class StormWorld(GroupWorld):
             pool = [*self.machines, *self.controllers] if storm == self._cut_power else self.machines
             nodes = [each for each in pool if each.name not in self._afflicted and self.rng.random() < 0.8]
             self._afflicted.update(node.name for node in nodes)
-            await storm(nodes)
+            with ExitStack() as faults:
+                for node in nodes:
+                    faults.enter_context(self.referee.fault(node.name, harms=storm == self._cut_power))
+                await storm(nodes)
             self._afflicted.difference_update(node.name for node in nodes)
 
     async def _cut_power(self, nodes: Sequence[Machine | Controller]) -> None:
         async def reboot(node: Machine | Controller) -> None:
-            self.referee.harmed.add(node.name)
             self.network.kill(node.process, with_goodbye=False)
             if isinstance(node, Machine):
                 node.lose_power()
@@ -61,7 +64,7 @@ class StormWorld(GroupWorld):
         self.consensus.has_quorum = False
         for machine in machines:
             await asyncio.sleep(self.rng.choice([0, 0, 2]))
-            self.referee.harmed.add(machine.name)
+            self.referee.harmed.update(machine.agent.servers)
             for name in list(machine.agent.servers):
                 machine.process.context.run(machine.agent.end_server, name)
         await asyncio.sleep(RESTART_S)

@@ -151,7 +151,7 @@ class World:
             await asyncio.sleep(self.rng.uniform(0, STORM_S / 2))
 
     async def _fault(self, node: Machine | Controller | None = None) -> None:
-        rng, network = self.rng, self.network
+        rng = self.rng
         leader = [each for each in self.controllers if each.name == self.consensus.fence.leader]
         node = node or rng.choice(rng.choice([self.machines, self.machines, self.controllers, leader]))
         kinds = ["crash", "power", "pause", "cut", "sever", "reset", "no quorum"]
@@ -161,10 +161,13 @@ class World:
         if node.name in self._afflicted:
             return
         self._afflicted.add(node.name)
-        self.referee.disturbed.add(node.name)
         self.counts["faults"] += 1
-        if kind in ("crash", "power", "rot", "exit", "disk"):
-            self.referee.harmed.add(node.name)
+        with self.referee.fault(node.name, harms=kind in ("crash", "power", "disk")):
+            await self._suffer(kind, node)
+        self._afflicted.remove(node.name)
+
+    async def _suffer(self, kind: str, node: Machine | Controller) -> None:
+        rng, network = self.rng, self.network
         process, lasting = (
             node.process,
             asyncio.sleep(rng.choice([0.1, 1.0, 3.0, 9.0]) * rng.uniform(0.5, 1.5)),
@@ -207,18 +210,19 @@ class World:
             case _:
                 await self._strike(kind, node)
                 await lasting
-        self._afflicted.remove(node.name)
 
     async def _strike(self, kind: str, node: Machine) -> None:
         match kind:
             case "reset":
                 self.network.reset_one()
             case "rot":
+                self.referee.rotten.add(node.name)
                 node.agent.corrupt(
                     self.rng.choice(self.rng.choice(MANIFESTS).files).digest, self.rng.random() < 0.5
                 )
             case "exit" if node.agent.servers:
-                node.process.context.run(node.agent.end_server, self.rng.choice(list(node.agent.servers)))
+                self.referee.harmed.add(server := self.rng.choice(list(node.agent.servers)))
+                node.process.context.run(node.agent.end_server, server)
             case "declare":
                 await self._insist(commands.DeclareDead((node.name,)))
 
