@@ -3,9 +3,9 @@
 import re
 from array import array
 from collections.abc import Iterable, Set
-from functools import lru_cache
 from hashlib import sha256
 from typing import TYPE_CHECKING, TypeVar, cast
+from weakref import ref
 
 import zstandard
 from msgspec import Raw, msgpack
@@ -20,7 +20,9 @@ from weightline.records.reasons import Reason
 MAX_SOURCE_LENGTH = 1024
 MAX_DAMAGE = 20
 """How many damaged files a version names. The origin itself knows of all."""
-UNPACKED_AT_ONCE = 512
+UNPACKED_AT_ONCE, UNPACKED_BYTES = 512, 64 * 2**20
+_OBJECTS_BYTES = 250
+"""What a file's entry takes in memory beyond its encoded size."""
 SAMPLED_FILES = 8
 _idle_compressors: list[zstandard.ZstdCompressor] = []
 """Making one takes a third as long as using it, and two threads cannot share one."""
@@ -76,7 +78,10 @@ class Archived(Data):
 class PackedManifest:
     """A manifest in a quarter of the memory, with what is asked of every version worked out beforehand."""
 
-    __slots__ = ("_compressed", "_hashes", "bytes", "distinct_bytes", "file_count", "identity", "sample")
+    __slots__ = (
+        *("__weakref__", "_compressed", "_hashes", "_unpacked"),
+        *("bytes", "distinct_bytes", "file_count", "identity", "sample"),
+    )
 
     def __init__(self, manifest: Manifest) -> None:
         try:
@@ -95,6 +100,7 @@ class PackedManifest:
         self.sample = array("q", list(map(hash, large[:SAMPLED_FILES])))
         """For the lowest digests among its large files. Versions that share much almost surely share one."""
         self._hashes = array("q", [hash(file.sha256) for file in manifest.files])
+        self._unpacked: Manifest | None = None
 
     def may_have(self, hashes: Set[int]) -> bool:
         """Whether the built-in `hash` of any file's SHA-256 is among these."""
@@ -107,16 +113,38 @@ class PackedManifest:
         return hash(self._compressed)
 
     def __repr__(self) -> str:
-        return repr(_unpacked(self))
+        return repr(self.unpacked())
 
     def encoded(self) -> Raw:
         """As MessagePack. It is the `enc_hook` of whatever encodes a `Version`."""
         return Raw(zstandard.decompress(self._compressed))
 
+    def unpacked(self) -> Manifest:
+        if (manifest := self._unpacked) is None:
+            manifest = msgpack.decode(encoded := self.encoded(), type=Manifest)
+            _lately_unpacked.add(self, len(encoded) + self.file_count * _OBJECTS_BYTES)
+            self._unpacked = manifest
+        return manifest
 
-@lru_cache(UNPACKED_AT_ONCE)
-def _unpacked(packed: PackedManifest) -> Manifest:
-    return msgpack.decode(packed.encoded(), type=Manifest)
+
+class _LatelyUnpacked:
+    """Bounds the manifests that stay unpacked. It keeps none alive, so each also goes with its record."""
+
+    def __init__(self) -> None:
+        self._members, self._bytes = list[ref[PackedManifest]](), 0
+
+    def add(self, packed: PackedManifest, size: int) -> None:
+        """All go at once. That costs a busy one an unpacking now and then, and needs no lock."""
+        if len(self._members) >= UNPACKED_AT_ONCE or self._bytes + size > UNPACKED_BYTES:
+            members, self._members, self._bytes = self._members, [], 0
+            for member in members:
+                if (earlier := member()) is not None:
+                    earlier._unpacked = None
+        self._members.append(ref(packed))
+        self._bytes += size
+
+
+_lately_unpacked = _LatelyUnpacked()
 
 
 class Terms(Data):
@@ -229,7 +257,7 @@ class Version(Data, tag="version"):
 
 if not TYPE_CHECKING:
     # msgspec goes by a field's slot and not by its name, so making, replacing and decoding work as ever.
-    Version.packed, Version.manifest = Version.manifest, property(lambda version: _unpacked(version.packed))
+    Version.packed, Version.manifest = Version.manifest, property(lambda version: version.packed.unpacked())
 
 
 class PurgedManifest(Data, tag="purged"):
