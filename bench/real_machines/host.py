@@ -7,7 +7,7 @@ A step must have ended on all hosts before the next begins, except that `fill` m
 
     up              wire and start the nodes, and publish the versions that fill the disks
     fill [--alone]  start the agents anew on full disks; with --alone, no machine is a gateway
-    burst NAME [--kill machines leader site]   time a burst of fresh data, and kill those halfway
+    burst NAME      time a burst of fresh data; with --kill-site, a site that feeds others dies halfway
     check NAME      hash every copy, and put the run's logs and counters into LOGS for report.py
     torrent NAME AT end Weightline, and have libtorrent move as much, from the Unix time AT
     down            end everything
@@ -15,13 +15,11 @@ A step must have ended on all hosts before the next begins, except that `fill` m
 
 import argparse
 import gzip
-import hashlib
 import json
 import math
 import os
 import shutil
 import subprocess
-import sys
 import time
 from collections.abc import Iterable
 from contextlib import suppress
@@ -33,18 +31,16 @@ import psutil
 
 from bench.real_machines import wiring
 from bench.real_machines.client import QUIET_S, Caller, client_of, stop_all, until
-from bench.real_machines.plan import Node, Plan
+from bench.real_machines.plan import Plan
+from bench.real_machines.trial import Node, has_exactly, original_in
 from weightline.client import Client
-from weightline.common import chunks
-from weightline.lab.bench.preloading import Original, fill_disks
+from weightline.lab.bench.preloading import fill_disks
 from weightline.lab.bench.runtimes import write_runtimes
 from weightline.lab.workloads.model import Model
 from weightline.policy.agent import layout
-from weightline.records.manifests import MANIFEST_FORMAT, FileEntry, Manifest
 
-KILLED_SHARE = 0.05
 LOOK_AHEAD_S = 1.5
-"""Who leads or feeds is asked this much earlier, or a successor would be killed too."""
+"""Who feeds is asked this much earlier, or a successor would be killed too."""
 TORRENT_PORT = 5
 
 
@@ -82,7 +78,8 @@ class Host:
                 shutil.rmtree(self._store(node) / folder)
                 (self._store(node) / folder).mkdir()
         self._revive_controllers()
-        originals = {model.version: self._original(model) for model in self._old_models()}
+        versions = (model.version for model in self._old_models())
+        originals = {each: original_in(self.work / "originals" / each, each) for each in versions}
         held = {f"m{disk.machine}": disk.versions for disk in self.plan.workload.preload}
         fill_disks({self._store(node): [originals[v] for v in held[node.name]] for node in self.agents})
         os.sync()
@@ -92,16 +89,16 @@ class Host:
             self._start(node, alone)
         self._start_meters()
 
-    def burst(self, name: str, size: int | None, kill: list[str], limit: float) -> None:
+    def burst(self, name: str, size: int | None, kill_site: bool, limit: float) -> None:
         if self.is_caller:
-            burst = Caller(self.plan, self.setup, self.work).burst(name, size, limit, "site" in kill)
+            burst = Caller(self.plan, self.setup, self.work).burst(name, size, limit, kill_site)
             (self.logs / f"{name}.burst.json.gz").write_bytes(gzip.compress(msgspec.json.encode(burst)))
             counted = (each for each in burst.replicas if burst.troubles.get(each.site) != "lost")
             waits = sorted((r.wait_s or math.inf) / self.plan.floor_s(burst.bytes, r.site) for r in counted)
             figures = " ".join(f"{waits[int(share * (len(waits) - 1))]:.3f}" for share in (0, 0.5, 0.99, 1))
             print(f"{name}: {len(waits)} replicas; least, median, p99, most: {figures}; {burst.troubles}")
-        elif kill:
-            self._strike(name, kill)
+        elif kill_site:
+            self._strike(name)
 
     def check(self, name: str, size: int | None) -> None:
         model = self.plan.newcomer(name, size)
@@ -168,10 +165,7 @@ class Host:
         self._spawn(node.name, "weightline", node.role, *(f"{k}={v}" for k, v in options.items()))
 
     def _spawn(self, space: str, module: str, *arguments: object) -> subprocess.Popen:
-        command = [*wiring.inside(space), sys.executable, "-m", module, *map(str, arguments)]
-        with self._log(space).open("a") as log:
-            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-            return subprocess.Popen(command, **streams, start_new_session=True)
+        return wiring.spawn(self._log(space), wiring.inside(space), module, *arguments)
 
     def _start_meters(self) -> None:
         (self.work / "struck").write_text("")
@@ -190,26 +184,21 @@ class Host:
                 with client_of(self.setup, node.site) as client:
                     until(f"{node.site} to stop", lambda client=client: stop_all(client))
 
-    def _strike(self, name: str, kill: list[str]) -> None:
-        version, machines = f"{name}:1", self.plan.of("agent")
-        drawn = Random(name).sample(machines, round(KILLED_SHARE * len(machines)) * ("machines" in kill))
-        victims = [node for node in drawn if node in self.nodes]
+    def _strike(self, name: str) -> None:
+        version, victims = f"{name}:1", []
         controllers = [node for node in self.nodes if node.role == "controller"]
-        if not (victims or controllers):
+        if not controllers:
             return
         with client_of(self.setup, self.first_site) as first:
             until(version, lambda: first.get_version(version))
             saved = first.get_version(version)
         at = saved.published_at + QUIET_S + self.plan.floor_s(saved.bytes, self.first_site) / 2
         clients = {node: client_of(self.setup, node.site) for node in controllers}
-        before = {node: _flows(client) for node, client in clients.items() if "site" in kill}
+        before = {node: _flows(client) for node, client in clients.items()}
         time.sleep(max(0, at - LOOK_AHEAD_S - time.time()))
         routers = []
         for node, client in clients.items():
-            is_first = node.site == self.first_site
-            if "leader" in kill and is_first and node.name.endswith(f"-{client.cluster().leader}"):
-                victims.append(node)
-            if "site" in kill and node.site == _top_feeder(before[node], _flows(client), saved.bytes):
+            if node.site == _top_feeder(before[node], _flows(client), saved.bytes):
                 victims += (each for each in self.nodes if each.site == node.site)
                 routers.append(wiring.router_of(node))
         time.sleep(max(0, at - time.time()))
@@ -221,13 +210,7 @@ class Host:
 
     def _check_copies(self, content: dict[str, bytes], folders: dict[str, Path]) -> dict[str, bool]:
         """For each machine that has a copy, whether it has just the right files."""
-        expected = {path: hashlib.sha256(data).digest() for path, data in content.items()}
-        return {
-            name: expected
-            == {path.name: hashlib.sha256(path.read_bytes()).digest() for path in folder.iterdir()}
-            for name, folder in folders.items()
-            if folder.exists()
-        }
+        return {name: has_exactly(folder, content) for name, folder in folders.items() if folder.exists()}
 
     def _save(self, name: str, record: dict[str, object]) -> None:
         record |= {
@@ -244,17 +227,6 @@ class Host:
             v for disk in self.plan.workload.preload if f"m{disk.machine}" in names for v in disk.versions
         }
         return (model for model in self.plan.workload.models if model.version in held)
-
-    def _original(self, model: Model) -> Original:
-        folder, files, lists = self.work / "originals" / model.version, [], {}
-        for path in sorted(folder.iterdir()):
-            data = path.read_bytes()
-            chunk_list = chunks.hash_chunks(data, chunk_bytes := chunks.chunk_bytes_for(len(data)))
-            lists[digest := chunks.digest_of(chunk_list)] = chunk_list
-            files.append(
-                FileEntry(path.name, len(data), hashlib.sha256(data).hexdigest(), chunk_bytes, digest)
-            )
-        return Original(Manifest(MANIFEST_FORMAT, model.version, tuple(files)), folder, lists)
 
     def _store(self, node: Node) -> Path:
         return self.work / node.name / "store"
@@ -277,9 +249,9 @@ def _top_feeder(before: dict[str, tuple[int, int]], now: dict[str, tuple[int, in
 def _processor_s(space: str) -> float:
     """Of the processes that still run there."""
     total = 0.0
-    for pid in subprocess.check_output(["ip", "netns", "pids", space]).split():
+    for pid in wiring.pids_in(space):
         with suppress(psutil.Error):
-            total += sum(psutil.Process(int(pid)).cpu_times()[:2])
+            total += sum(psutil.Process(pid).cpu_times()[:2])
     return round(total, 2)
 
 
@@ -294,7 +266,7 @@ def main() -> None:
         steps[name].add_argument("name")
     for name in ("burst", "check"):
         steps[name].add_argument("--size", type=int, help="in bytes, if not the workload's")
-    steps["burst"].add_argument("--kill", nargs="+", default=[], choices=("machines", "leader", "site"))
+    steps["burst"].add_argument("--kill-site", action="store_true")
     steps["burst"].add_argument("--limit", type=float, default=150, help="seconds until it is given up")
     steps["torrent"].add_argument("at", type=float)
     steps["torrent"].add_argument("--stay", type=float, default=80, help="seconds until it is ended")

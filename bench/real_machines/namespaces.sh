@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rehearses a trial on one machine, with a network namespace for each host. It needs root and nft.
 #
-#   namespaces.sh FOLDER HOSTS "WORKLOAD --set FIELD=VALUE..." [clean|killed|site-dies|alone|torrent]...
+#   namespaces.sh FOLDER HOSTS "WORKLOAD --set FIELD=VALUE..." [clean|site-dies|alone|torrent]...
 set -eu
 [ -e /run/netns/store ] || exec "$(dirname "$0")/links.sh" $(($2 - 4)) 10000 bash "$0" "$@"
 folder=$(realpath "$1") workload=$3
@@ -27,8 +27,7 @@ for case in "$@"; do
   name=$case-$((run += 1)) filling=() size=() kill=()
   case $case in
     torrent) everywhere torrent "$name" $(($(date +%s) + 15)) && continue ;;
-    killed) kill=(--kill machines leader) ;;
-    site-dies) kill=(--kill site) ;;
+    site-dies) kill=(--kill-site) ;;
     alone) filling=(--alone) size=(--size 4000000) ;;
   esac
   everywhere fill "${filling[@]}"

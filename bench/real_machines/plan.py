@@ -8,18 +8,16 @@ and the rest share the machines. With several, each site lies on one host, in th
 """
 
 import argparse
-import ast
 import dataclasses
 import secrets
 from collections import Counter
-from collections.abc import Iterator
 from itertools import cycle
 from pathlib import Path
 from random import Random
 
 import msgspec
-from blake3 import blake3
 
+from bench.real_machines.trial import ONLY_SITE, ORIGIN, Node, Trial, parse_changes
 from weightline.common import config
 from weightline.install.initialise import initialise
 from weightline.lab.workloads.model import Model, StartEvent, Workload
@@ -27,44 +25,10 @@ from weightline.lab.workloads.named import RECIPES
 from weightline.lab.workloads.parts import make_model
 from weightline.records.sites import Site
 
-FIRST_PORT, PORTS = 7400, 10
-"""A host forwards so many of its ports to each of its nodes."""
-ONLY_SITE, ORIGIN = "main", "origin"
 
-
-class Node(msgspec.Struct, frozen=True):
-    name: str
-    role: str
-    site: str
-    host: str
-    slot: int
-    """Its number on that host."""
-    link_bytes_per_s: float | None = None
-    rack: str = ""
-    is_gateway: bool = False
-
-    @property
-    def port(self) -> int:
-        return FIRST_PORT + PORTS * self.slot
-
-    def address(self, offset: int = 0) -> str:
-        return f"{self.host}:{self.port + offset}"
-
-    @property
-    def inner_address(self) -> str:
-        return f"198.18.0.{self.slot + 1}"
-
-
-class Plan(msgspec.Struct):
+class Plan(Trial):
     workload: Workload
     nodes: list[Node]
-    secret: bytes
-    """From it every host makes the same fresh files."""
-    mtu: int = 9000
-
-    @classmethod
-    def load(cls, setup: Path) -> "Plan":
-        return msgspec.json.decode((setup / "plan.json").read_bytes(), type=cls)
 
     def of(self, role: str, site: str | None = None) -> list[Node]:
         return [node for node in self.nodes if node.role == role and site in (None, node.site)]
@@ -84,16 +48,6 @@ class Plan(msgspec.Struct):
     def newcomer(self, name: str, size: int | None = None) -> Model:
         like = self.workload.models[-1]
         return make_model(f"{name}:1", size or like.bytes, like.gpus, Random(name), 0)
-
-    def contents(self, model: Model) -> Iterator[tuple[str, bytes]]:
-        for file in model.files:
-            yield file.path, blake3(str(file.content).encode(), key=self.secret).digest(file.bytes)
-
-    def write(self, model: Model, folder: Path) -> Path:
-        folder.mkdir(parents=True, exist_ok=True)
-        for path, data in self.contents(model):
-            (folder / path).write_bytes(data)
-        return folder
 
 
 def place(workload: Workload, hosts: list[str]) -> list[Node]:
@@ -157,13 +111,12 @@ def main() -> None:
     parser.add_argument("--mirror", metavar="/FOLDER", help="the origin's second folder, on another disk")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
-    changes = {name: ast.literal_eval(value) for name, value in (each.split("=") for each in options.set)}
-    generator = dataclasses.replace(RECIPES[options.workload], **changes)
+    generator = dataclasses.replace(RECIPES[options.workload], **parse_changes(options.set))
     workload = generator.generate(options.workload, Random(options.seed))
     regions = dict(host.partition("@")[::2] for host in options.hosts)
-    plan = Plan(workload, place(workload, list(regions)), secrets.token_bytes(32), options.mtu)
+    plan = Plan(workload, place(workload, list(regions)), secret=secrets.token_bytes(32), mtu=options.mtu)
     install(plan, options.setup, regions, options.mirror)
-    (options.setup / "plan.json").write_bytes(msgspec.json.encode(plan))
+    plan.save(options.setup)
     print(f"{len(plan.nodes)} nodes, {sum(plan.replicas.values())} replicas")
 
 

@@ -13,8 +13,6 @@ import math
 import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterable
-from datetime import datetime
 from pathlib import Path
 from statistics import fmean
 from typing import Any
@@ -22,21 +20,14 @@ from typing import Any
 import msgspec
 
 from bench.real_machines.client import Burst, Replica
-from bench.real_machines.plan import ORIGIN, Plan
+from bench.real_machines.plan import Plan
+from bench.real_machines.reading import entries, flowing_s, generalised, is_complaint, spread
+from bench.real_machines.trial import ORIGIN
 from bench.real_machines.wiring import UPLINK
 from weightline.lab.workloads.summary import percentile
 
 PARTS = ("before the fetch", "hops", "floor", "link idle", "pin", "launch")
 _STEP = re.compile(r"(fetching|fetched|launched) ")
-
-
-def spread(values: Iterable[float], digits: int = 3) -> str:
-    shares, values = {"least": 0.0, "median": 0.5, "p90": 0.9, "p99": 0.99, "most": 1.0}, list(values)
-    return ", ".join(f"{name} {percentile(values, s):.{digits}f}" for name, s in shares.items() if values)
-
-
-def entries(text: str) -> list[dict[str, Any]]:
-    return [json.loads(line) for line in text.splitlines() if line.startswith("{") and line.endswith("}")]
 
 
 class Run:
@@ -71,8 +62,7 @@ class Run:
         steps: dict[str, dict[str, Any]] = {}
         for line in lines:
             if (step := _STEP.match(line.get("message", ""))) and f"{self.name}:1" in line["message"]:
-                at = datetime.fromisoformat(line["time"]).timestamp() - self.burst.at
-                steps.setdefault(step[1], line | {"at": at})
+                steps.setdefault(step[1], line | {"at": line["at"] - self.burst.at})
         return steps
 
     def floors(self, replica: Replica) -> float:
@@ -83,11 +73,8 @@ class Run:
         if len(steps) < 3 or not steps["fetched"]["sources"] or not replica.wait_s:
             return None
         began, fetched, launched = (steps[step]["at"] for step in ("fetching", "fetched", "launched"))
-        firsts = defaultdict[int, float](float)
-        for stripe, _, _, first_ago_s, _ in steps["fetched"]["sources"]:
-            firsts[stripe] = max(firsts[stripe], first_ago_s)
-        flowing_s, floor_s = min(firsts.values()), self.plan.floor_s(self.burst.bytes, replica.site)
-        hops_s, idle_s = fetched - flowing_s - began, flowing_s - floor_s
+        flowed_s, floor_s = flowing_s(steps["fetched"]), self.plan.floor_s(self.burst.bytes, replica.site)
+        hops_s, idle_s = fetched - flowed_s - began, flowed_s - floor_s
         return [began, hops_s, floor_s, idle_s, launched - fetched, replica.wait_s - launched]
 
     def path(self, machine: str, stripe: int) -> list[str]:
@@ -160,11 +147,10 @@ class Run:
 
     def _show_complaints(self) -> None:
         kinds = Counter(
-            re.sub(r"\S*\d\S*", "N", line["message"])[:150]
+            generalised(line["message"])
             for lines in self.logs.values()
             for line in lines
-            if line["level"] != "info" or line["message"].startswith("leaving")
-            if datetime.fromisoformat(line["time"]).timestamp() > self.burst.at
+            if is_complaint(line) and line["at"] > self.burst.at
         )
         for message, count in kinds.most_common(6):
             print(f"{count:6} x {message}")

@@ -10,10 +10,12 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from pathlib import Path
 
-from bench.real_machines.plan import PORTS, Node, Plan
+from bench.real_machines.trial import PORTS, Node, Trial
 
 LARGEST_MTU = 9000
 BURST_S, QUEUE_S = 0.02, 0.1
@@ -30,11 +32,23 @@ def inside(space: str | None) -> list[str]:
     return ["nsenter", f"--net=/run/netns/{space}"] if space else []
 
 
+def spawn(log: Path, before: Sequence[str], module: str, *arguments: object) -> subprocess.Popen:
+    """Runs the module behind the commands of `before`. It outlives the caller."""
+    command = [*before, sys.executable, "-m", module, *map(str, arguments)]
+    with log.open("a") as file:
+        streams = {"stdin": subprocess.DEVNULL, "stdout": file, "stderr": file}
+        return subprocess.Popen(command, **streams, start_new_session=True)
+
+
+def pids_in(space: str) -> list[int]:
+    return list(map(int, subprocess.run(["ip", "netns", "pids", space], capture_output=True).stdout.split()))
+
+
 def kill_all_in(space: str) -> None:
-    while pids := subprocess.run(["ip", "netns", "pids", space], capture_output=True).stdout.split():
+    while pids := pids_in(space):
         for pid in pids:
             with suppress(ProcessLookupError):
-                os.kill(int(pid), signal.SIGKILL)
+                os.kill(pid, signal.SIGKILL)
 
 
 def set_uplink(router: str, is_up: bool) -> None:
@@ -43,7 +57,7 @@ def set_uplink(router: str, is_up: bool) -> None:
     _run(router, "nft -f -", ["flush chain ip trial passing", *rules])
 
 
-def wire(plan: Plan, nodes: Sequence[Node]) -> None:
+def wire(plan: Trial, nodes: Sequence[Node]) -> None:
     """Replaces whatever an earlier call made for these nodes."""
     routers = {router_of(node): [each for each in nodes if each.site == node.site] for node in nodes}
     for space in (*routers, *(node.name for node in nodes)):
