@@ -14,15 +14,27 @@ from weightline.records.views import StartView
 
 MAX_EVENTS = 100_000
 MAX_READ_EVENTS = 250
+FRESH_EVENTS = 10_000
+"""Older ones are kept packed, since only a listener that is catching up reads them."""
 KEPT_BYTES = 4_096
-"""A larger event, as of a server with many attachments, is encoded for each listener."""
+"""A larger event, as of a server with many attachments, is encoded for each listener, as an older one is."""
+_pack, _unpack = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Start).decode
 
 
 class _Event(msgspec.Struct, gc=False):
     revision: int
     number: int
-    start: Start
+    kept: Start | bytes
     encoded: bytes = b""
+
+    @property
+    def start(self) -> Start:
+        return _unpack(self.kept) if isinstance(self.kept, bytes) else self.kept
+
+    def pack(self) -> None:
+        if not isinstance(self.kept, bytes):
+            # The copy gives back the room that the encoder had set aside.
+            self.kept, self.encoded = bytes(memoryview(_pack(self.kept))), b""
 
 
 class EventLog:
@@ -45,6 +57,7 @@ class EventLog:
         self.newest = Position(self.newest.generation, revision)
         if starts:
             self._events += _numbered(revision, starts)
+            self._pack(-FRESH_EVENTS - len(starts))
             self._trim()
             self._wake()
 
@@ -52,6 +65,7 @@ class EventLog:
         """Takes every revision between `after` and `oldest`."""
         self._events[:0] = [event for revision, starts in revisions for event in _numbered(revision, starts)]
         self.oldest = Position(self.oldest.generation, after)
+        self._pack(0)
         self._trim()
 
     def covers(self, position: Position) -> bool:
@@ -62,7 +76,7 @@ class EventLog:
     ) -> tuple[list[bytes], Position]:
         """Some of the events after a position that the log covers, and the position after them."""
         events, reached = self._after(position)
-        return [self._encode(event) for event in events if is_wanted(event.start)], reached
+        return [self._encode(event, start) for event in events if is_wanted(start := event.start)], reached
 
     def starts_after(self, position: Position) -> tuple[list[Start], Position]:
         """The same as records."""
@@ -83,18 +97,22 @@ class EventLog:
     def _position(self, event: _Event) -> Position:
         return Position(self.newest.generation, event.revision, event.number)
 
-    def _encode(self, event: _Event) -> bytes:
+    def _encode(self, event: _Event, start: Start) -> bytes:
         # Left until now, so that a controller with no listeners spends nothing on it.
         if event.encoded:
             return event.encoded
-        data = msgspec.json.encode(self._render(event.start))
+        data = msgspec.json.encode(self._render(start))
         encoded = b"id: %d-%d-%d\nevent: start\ndata: %s\n\n" % (*self._position(event), data)
-        event.encoded = encoded if len(encoded) <= KEPT_BYTES else b""
+        event.encoded = encoded if event.kept is start and len(encoded) <= KEPT_BYTES else b""
         return encoded
 
     def _wake(self) -> None:
         self._grown.set()
         self._grown.clear()
+
+    def _pack(self, first: int) -> None:
+        for event in self._events[first:-FRESH_EVENTS]:
+            event.pack()
 
     def _trim(self) -> None:
         if (excess := len(self._events) - self._capacity) > self._capacity // 100:

@@ -1,9 +1,12 @@
 import re
+import tracemalloc
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec import msgpack
 
+from weightline.controller.api import eventlog
 from weightline.controller.api.eventlog import EventLog, Position
 from weightline.records.reasons import WeightlineError
 from weightline.records.starts import Start, StartSpec, State
@@ -84,3 +87,24 @@ def test_an_event_is_rendered_once_for_all_listeners_and_never_for_none():
 def test_other_text_is_not_an_id(text):
     with pytest.raises(WeightlineError, match="is not the id of an event"):
         Position.parse(text)
+
+
+def test_older_events_take_little_more_than_their_records_do_in_the_catalog(monkeypatch):
+    def start(revision: int) -> Start:
+        spec = StartSpec("m:1", params={f"p{n}": f"v{n}" for n in range(100)})
+        return Start(f"s-{revision}", spec, State.QUEUED, 0.0)
+
+    monkeypatch.setattr(eventlog, "FRESH_EVENTS", 2)
+    log, count = EventLog(lambda start: start), 500
+    tracemalloc.start()
+    try:
+        for revision in range(1, count + 1):
+            before = log.newest
+            log.append(revision, [start(revision)])
+            log.read(before)
+        log.read(log.oldest)
+        kept = tracemalloc.get_traced_memory()[0]
+    finally:
+        tracemalloc.stop()
+    assert kept < 1.25 * count * len(msgpack.encode(start(count)))
+    assert log.starts_after(log.oldest)[0][:3] == [start(1), start(2), start(3)]
