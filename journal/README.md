@@ -1101,6 +1101,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restore_drops_a_revived_machines_replicas](bugs/restore_drops_a_revived_machines_replicas.md) | After a restore, `endpoints` was empty if the replicas' machine was dead in the backup |
 | [restore_drops_kept_copies](bugs/restore_drops_kept_copies.md) | A restore dropped `warm --keep` |
 | [restore_drops_the_limit_of_standbys](bugs/restore_drops_the_limit_of_standbys.md) | A restore set `standby` to 0 beside an agent of 0.8.0 |
+| [restore_drops_the_shared_cache](bugs/restore_drops_the_shared_cache.md) | A restore dropped a deployment's shared cache |
 | [restore_finishes_an_import_of_a_retired_version](bugs/restore_finishes_an_import_of_a_retired_version.md) | A restore finished the import of a retired version |
 | [restore_forgets_a_late_import](bugs/restore_forgets_a_late_import.md) | A restored site never imported a version that its adopted deployment served |
 | [restore_forgets_which_certificate_to_refuse](bugs/restore_forgets_which_certificate_to_refuse.md) | After a restore, etcd accepted a replaced controller's certificate |
@@ -1110,6 +1111,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restore_in_an_upgrade_loads_a_namesakes_adapter](bugs/restore_in_an_upgrade_loads_a_namesakes_adapter.md) | Around an upgrade, a restore loaded a deleted deployment's adapter into its namesake's server |
 | [restore_in_upgrade_shuts_out_old_controllers](bugs/restore_in_upgrade_shuts_out_old_controllers.md) | A restore during an upgrade shut out the older controllers |
 | [restore_lets_a_team_pass_its_quota](bugs/restore_lets_a_team_pass_its_quota.md) | After a restore, a gated Pod took its team past its quota |
+| [restore_limits_an_adapter_to_the_present_replicas](bugs/restore_limits_an_adapter_to_the_present_replicas.md) | A restore limited an adapter to the present replicas |
 | [restore_lists_dead_endpoints](bugs/restore_lists_dead_endpoints.md) | Just after a restore, `endpoints` listed the backup's replicas, or none |
 | [restore_loads_a_detached_attachment](bugs/restore_loads_a_detached_attachment.md) | A restore loaded an attachment that had been detached |
 | [restore_loads_a_retired_adapter](bugs/restore_loads_a_retired_adapter.md) | A restore loaded a retired adapter |

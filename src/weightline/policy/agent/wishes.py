@@ -65,7 +65,8 @@ class Wishes:
                 self._unheard.append((kept.hold, before))
             elif told and id in ordered:
                 kept.wish = told
-            news = _follow_attached(kept, start, attached) if kept.hold.loads or kept.attached else {}
+            has_any = kept.hold.loads or kept.attached
+            news = _follow_attached(kept, start, attached, id in ordered) if has_any else {}
             begins_to_drain = id in ordered and _drains(start) and not kept.is_draining
             kept.is_draining |= begins_to_drain
             kept.is_drain_lost = kept.is_draining and not (id in ordered and start.state is State.STOPPING)
@@ -101,12 +102,12 @@ def _drains(start: Start) -> bool:
 
 
 def _follow_attached(
-    kept: _Kept, start: Start, asked: Mapping[str, Attachment]
+    kept: _Kept, start: Start, asked: Mapping[str, Attachment], is_ordered: bool
 ) -> dict[str, Attachment | None]:
     """Returns what has changed."""
     loads = kept.hold.loads
     aliases = dict.fromkeys(alias for alias, _, _ in loads if alias)
-    unordered = {key[0] for key, load in loads.items() if not load.is_ordered}
+    unordered = {key[0] for key, load in loads.items() if not (is_ordered and load.is_ordered)}
     targets = Target(start.replica_id, is_start=True), Target(start.deployment or "")
     news: dict[str, Attachment | None] = {alias: None for alias in kept.attached if alias not in aliases}
     lost = []

@@ -97,6 +97,10 @@ def _merged(cache: SchedulerCache, starts: Starts, known: Deployment, wish: Wish
         guessed=known.guessed,
         superseded=known.superseded or not (known.adopted or known.etag == wish.etag),
     )
+    if wish.id == known.id:
+        base = replace(
+            base, shared_cache=known.shared_cache, activations=known.activations, saved_s=known.saved_s
+        )
     if wish.id == known.id or not known.restored:
         # A restart may have been asked for since, and an agent of 0.9.0 drops the edition.
         base = editions.at_least(base, known.spec.edition)

@@ -1,6 +1,5 @@
-"""Open bugs: a restore loses no setting that its backup or a machine has."""
+"""A restore loses no setting that its backup or a machine has."""
 
-import pytest
 from msgspec.structs import replace
 
 from tests.support.agent.fake_agent import manifest_of
@@ -17,7 +16,6 @@ from weightline.records.shared_caches import SharedCache
 from weightline.records.starts import State
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a machine's wish replaces the backup's record")
 def test_a_deployment_keeps_the_shared_cache_that_its_backup_has():
     fleet, cache = AttachingFleet(1), SharedCache("a:1", "", "m:1", None)
     fleet.scale("m:1", 1)
@@ -42,7 +40,6 @@ def test_a_deployment_keeps_the_shared_cache_that_its_backup_has():
     assert chat(fleet).shared_cache == cache
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the agent does not give the request back")
 def test_an_adapter_for_all_replicas_stays_so_if_the_backup_lacks_its_server():
     scene, fleet = Scene(), AttachingFleet(1)
     start = scene.queue(manifest_of("m:1", base=MB), (0,), runtime="cached")
