@@ -50,6 +50,8 @@ PAUSE_S_A_PLAN, UNPAUSED_PLANS = 0.000_2, 64
 PLANNED_AT_EACH_END = line.MOST_AT_ONCE
 """Of a long line of fetches. One in between gets its trees only once its agent has begun it."""
 RECEIVERS_A_STEP = 1_000
+FEW_NEWCOMERS, NEWCOMERS_SHARE = 8, 1 / 32
+"""With more than both still to be advised, a fan-out waits the few steps for them, and builds its trees once."""
 MIN_HOLDERS_OFFERED = 32
 MOST_HOLDERS_OFFERED = 1000
 """While a receiver has no source and the origin fails it, since it may reach only a few of them."""
@@ -211,6 +213,8 @@ class Guide:
                     self._rested_at, 0 if swarm.replanning else swarm.replan_at
                 ):
                     continue
+                if not swarm.replanning and self._is_gathering(version, swarm):
+                    continue
                 feeds = len(swarm.receivers) * self._fanout.stripes(swarm.cargo) + len(swarm.sources)
                 # The other swarms may have to wait for the next step, so that commits go on in between.
                 feeds_left -= feeds
@@ -229,6 +233,14 @@ class Guide:
             self._unsent |= dict.fromkeys(name for name, plan in swarm.plans.items() if plan.reads_origin)
         self._sequence += 1
         return self._take_unsent()
+
+    def _is_gathering(self, tree: str, swarm: _Swarm) -> bool:
+        first, few = next(iter(swarm.receivers)), max(FEW_NEWCOMERS, NEWCOMERS_SHARE * len(swarm.receivers))
+        fetch = self._planner.fetch_of(first, self._fetching[first][tree])
+        if fetch is None or len(fetch.version.fetches) <= len(swarm.receivers) + few:
+            return False
+        newcomers = (host.name for host in fetch.version.fetches if host.name not in swarm.receivers)
+        return sum(map(self._planner.owes_wants, newcomers)) > few
 
     def _plan_further(self, version: str) -> None:
         swarm = self._swarms[version]

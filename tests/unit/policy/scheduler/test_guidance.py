@@ -4,6 +4,7 @@ from collections import Counter
 
 from tests.support.policy.scheduling import Fleet
 from weightline.policy.fanout import Fanout, planner
+from weightline.policy.planner import advice
 from weightline.policy.planner.caching.bursts import BurstPrefetcher
 from weightline.policy.scheduler import guidance
 from weightline.records.commands import CreateStarts
@@ -122,3 +123,15 @@ def test_fetches_in_a_long_line_cost_next_to_nothing_until_they_begin(monkeypatc
     fleet.work = lambda _: (CopyWork("a100:1", Phase.FETCHING, 1, 1_000_000),)
     fleet.run(1)
     assert planned == {"a100:1": 4} and steered["a100:1"] == 4
+
+
+def test_a_burst_that_takes_several_steps_to_advise_has_its_trees_built_once(monkeypatch):
+    monkeypatch.setattr(advice, "EFFORT_PER_CALL", 20)
+    fleet = Fleet(100, racks=5)
+    fleet.stuck = set(fleet.catalog.machines)
+    fleet.publish("a:1")
+    fleet.run(2)
+    planned = calls_by_version(monkeypatch, Fanout, "plan_in_steps")
+    fleet.scheduler.submit(CreateStarts("key", StartSpec("a:1"), 100), fleet.now)
+    sent = Counter(machine for _ in range(10) for machine in fleet.scheduler.step(fleet.now).guidance)
+    assert sent == dict.fromkeys(fleet.catalog.machines, 1) and planned == {"a:1": 1}
