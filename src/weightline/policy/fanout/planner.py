@@ -1,5 +1,6 @@
 """All the fan-outs under way."""
 
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from statistics import mode
@@ -65,6 +66,9 @@ class Fanout:
         )
         self._bursts: dict[str, Burst] = {}
         self._urgent: dict[str, set[str]] = {}
+        self._load: dict[str, dict[str, int]] = {}
+        """By version and machine: the slots that its last plan takes."""
+        self._total_load = Counter[str]()
 
     def plan(
         self, version: Version, receivers: Mapping[str, Receiver], holders: Mapping[str, Peer], now: float
@@ -103,6 +107,7 @@ class Fanout:
             if (spent := spent + effort) >= FEEDS_A_STEP:
                 spent = 0
                 yield None
+        self._note_load(version.name, {n: len(m.children) for n, m in burst.members.items() if m.children})
         yield burst.new_plans()
 
     def _work_on(
@@ -125,6 +130,7 @@ class Fanout:
     def end(self, version_name: str) -> None:
         self._bursts.pop(version_name, None)
         self._urgent.pop(version_name, None)
+        self._note_load(version_name, {})
 
     def stripes(self, version: Version) -> int:
         burst = self._bursts.get(version.name)
@@ -147,5 +153,13 @@ class Fanout:
         return self._stripes_for(version.manifest.bytes, len(receivers), link_bytes_per_s)
 
     def _load_apart_from(self, version_name: str, machine: str) -> int:
-        members = (burst.members.get(machine) for name, burst in self._bursts.items() if name != version_name)
-        return sum(len(member.children) for member in members if member)
+        return self._total_load[machine] - self._load.get(version_name, {}).get(machine, 0)
+
+    def _note_load(self, version_name: str, load: dict[str, int]) -> None:
+        if load != (before := self._load.pop(version_name, {})):
+            self._total_load.update(load)
+            self._total_load.subtract(before)
+            for machine in [machine for machine in before if not self._total_load[machine]]:
+                del self._total_load[machine]
+        if load:
+            self._load[version_name] = load

@@ -50,22 +50,28 @@ class BurstPrefetcher:
 
         The highest rate of any run would take each cluster within a steady burst for a surge.
         """
-        clumps, fetch_s = self._clumps.get(version) or deque(), self._index.rates.fetch_s(version)
-        memory_s, runs, total, largest = max(_MEMORY_S, 2 * fetch_s), [(-math.inf, 0.0)], 0, 0
-        per_clump = min(_STARTS_PER_CLUMP[0], _STARTS_PER_CLUMP[1] * self._index.fleet.size)
+        if not (clumps := self._clumps.get(version)) or (quiet_s := now - clumps[-1][0]) < 0:
+            return 0.0
+        fetch_s = self._index.rates.fetch_s(version)
+        memory_s, total, largest, most, best = max(_MEMORY_S, 2 * fetch_s), 0, 0, -math.inf, None
         for gaps, (at, count) in enumerate(reversed(clumps)):
-            span_s, quiet_s = now - at, now - clumps[-1][0]
-            if span_s > memory_s:
+            if (span_s := now - at) > memory_s:
                 break
-            total, largest = total + count, max(largest, count)
-            if total - largest > 1 and 0 <= quiet_s * gaps < _QUIET_GAPS * (span_s - quiet_s):
-                at_this_rate = (total - largest) * _HORIZON_FETCH_TIMES * fetch_s / span_s
-                # Arrivals are about Poisson. The count gets one standard deviation more.
-                likely = at_this_rate * (1 + _RATE_MARGIN / math.sqrt(gaps)) + math.sqrt(at_this_rate)
+            total += count
+            largest = count if count > largest else largest
+            if total - largest > 1 and quiet_s * gaps < _QUIET_GAPS * (span_s - quiet_s):
                 # The logarithm of the odds against one clump in `memory_s`.
                 evidence = gaps * (math.log(gaps * memory_s / span_s) - 1)
-                runs.append((evidence, min(likely, per_clump * gaps + _GROWTH * total)))
-        return max(runs)[1]
+                if evidence > most:
+                    most, best = evidence, (gaps, span_s, total, largest)
+        if best is None:
+            return 0.0
+        gaps, span_s, total, largest = best
+        at_this_rate = (total - largest) * _HORIZON_FETCH_TIMES * fetch_s / span_s
+        # Arrivals are about Poisson. The count gets one standard deviation more.
+        likely = at_this_rate * (1 + _RATE_MARGIN / math.sqrt(gaps)) + math.sqrt(at_this_rate)
+        per_clump = min(_STARTS_PER_CLUMP[0], _STARTS_PER_CLUMP[1] * self._index.fleet.size)
+        return min(likely, per_clump * gaps + _GROWTH * total)
 
     def steer(self, version: VersionState, now: float, behind: bool = False) -> bool:
         """Returns whether it must be steered again soon."""
