@@ -10,7 +10,7 @@ from msgspec import msgpack
 
 from weightline.catalog.catalog import Catalog
 from weightline.controller.clock import STARVED_STRETCH, Clock
-from weightline.controller.messages import BetweenControllers, PeerHeartbeat
+from weightline.controller.messages import BetweenControllers, Decided, PeerHeartbeat, Submit
 from weightline.etcd.supervisor.replica import Replica
 from weightline.net.channel import Channel, frame
 from weightline.net.loss import Counts, LossWatch
@@ -55,6 +55,7 @@ class Mesh:
         self._catalog = catalog
         self._outbound: dict[str, Channel[BetweenControllers]] = {}
         self._inbound: dict[str, Channel[BetweenControllers]] = {}
+        self._gathered: dict[Channel[BetweenControllers], list[bytes]] = {}
         self._diallers: dict[str, asyncio.Task[None]] = {}
         self._heard_s: dict[str, float] = {}
         self._heard_by_s: dict[str, float] = {}
@@ -93,11 +94,24 @@ class Mesh:
         return 0.0 if name == self.name else self._clock.awake_s - self._heard_by_s.get(name, 0.0)
 
     def send(self, name: str, message: BetweenControllers) -> None:
-        """Best effort: the sender repeats what matters."""
+        """Best effort: the sender repeats what matters.
+
+        Commands and their outcomes come by the hundred, so those of one turn of the loop share a write.
+        """
         if name == self.name:
             self.on_message(name, message)
         elif channel := self._outbound.get(name):
-            channel.send(message)
+            if not isinstance(message, Submit | Decided):
+                channel.send(message)
+                return
+            if not self._gathered:
+                asyncio.get_running_loop().call_soon(self._send_gathered)
+            self._gathered.setdefault(channel, []).append(frame(message))
+
+    def _send_gathered(self) -> None:
+        gathered, self._gathered = self._gathered, {}
+        for channel, frames in gathered.items():
+            channel.send_framed(b"".join(frames))
 
     def send_to_others(self, message: BetweenControllers) -> None:
         framed = frame(message)

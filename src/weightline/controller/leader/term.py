@@ -214,6 +214,8 @@ class Term:
                     self._unanswered.pop(waiting.submit.key, None)
                     for reply in waiting.replies.values():
                         reply(outcome, revision)
+                # Answers and orders leave in the loop's next turn, which must not wait for another step.
+                await asyncio.sleep(0)
                 with suppress(WeightlineError):
                     await self._history.read_ahead()
             else:
