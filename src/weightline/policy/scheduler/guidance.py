@@ -51,7 +51,7 @@ PLANNED_AT_EACH_END = line.MOST_AT_ONCE
 """Of a long line of fetches. One in between gets its trees only once its agent has begun it."""
 RECEIVERS_A_STEP = 1_000
 FEW_NEWCOMERS, NEWCOMERS_SHARE = 8, 1 / 32
-"""With more than both still to be advised, a fan-out waits the few steps for them, and builds its trees once."""
+"""While more than both are still to be advised, a fan-out waits for them, so as to build its trees once."""
 MIN_HOLDERS_OFFERED = 32
 MOST_HOLDERS_OFFERED = 1000
 """While a receiver has no source and the origin fails it, since it may reach only a few of them."""
