@@ -98,7 +98,7 @@ async def _follow(
     api: Api, request: web.Request, response: web.StreamResponse, position: Position, read: Reader
 ) -> None:
     log = api.events
-    moved_at = checked_at = time.monotonic()
+    moved_at = checked_at = resumed_at = time.monotonic()
     while log.covers(position) and not api.closing:
         events, reached = read(position)
         now = time.monotonic()
@@ -113,8 +113,11 @@ async def _follow(
             return
         if position == log.newest:
             await log.wait(TICK_S)
+        elif time.monotonic() < resumed_at + api.pacer.slice_s:
+            continue  # With one read a turn, it would fall behind just when the turns are long.
         else:
             await api.pacer.yield_turn()
+        resumed_at = time.monotonic()
 
 
 def _may_read(api: Api, request: web.Request) -> bool:

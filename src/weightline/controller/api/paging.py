@@ -47,13 +47,13 @@ class Pacer:
 
     def __init__(self) -> None:
         self._turn = asyncio.Lock()
-        self._slice_s = SLICE_S
+        self.slice_s = SLICE_S
 
     async def yield_turn(self) -> None:
         async with self._turn:
             began = time.monotonic()
             await asyncio.sleep(0)
-            self._slice_s = min(max(LEAST_SHARE * (time.monotonic() - began), SLICE_S), LONGEST_SLICE_S)
+            self.slice_s = min(max(LEAST_SHARE * (time.monotonic() - began), SLICE_S), LONGEST_SLICE_S)
 
     async def collect(
         self, items: Iterable[Item | None], enough: Callable[[list[Item]], bool] | None = None
@@ -68,7 +68,7 @@ class Pacer:
                     break
             if time.monotonic() > pause_at:
                 await self.yield_turn()
-                pause_at = time.monotonic() + self._slice_s
+                pause_at = time.monotonic() + self.slice_s
         return collected
 
     async def page(self, items: Iterable[Item | None], limit: int, key: Callable[[Item], str]) -> Page[Item]:
