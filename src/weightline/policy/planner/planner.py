@@ -308,6 +308,8 @@ class Planner:
         host = self._fleet.by_name.get(machine)
         if host and silent != bool(self._fleet.silent & host.bit):
             self._fleet.silent ^= host.bit
+            for fetch in host.fetches.values() if silent else ():
+                fetch.left_when_silent_s = fetch.remaining_s(max(fetch.advanced_at, fetch.began_at))
             self._placer.spreading.review(host, self._state.starts_on.get(machine, {}).values())
             self._index.dirty_versions |= self._requests.in_force
 

@@ -315,6 +315,11 @@ class CopyIndex:
     def hear(self, report: Report, now: float) -> None:
         host = self.fleet.host(report.machine)
         last, host.report = host.report, report
+        for fetch in host.fetches.values() if 0 < last.incarnation != report.incarnation else ():
+            # Nobody knows yet how much of it has outlasted the restart.
+            fetch.done_bytes, fetch.first_done_bytes, fetch.advanced_at = 0, None, now
+            fetch.is_resumed = True
+            self._time_anew(fetch, now)
         if report.slow_disk != last.slow_disk:
             self.fleet.slow_disks ^= host.bit
             self.dirty_versions |= dict.fromkeys(host.fetches)
@@ -363,7 +368,7 @@ class CopyIndex:
             version.roomless = assign(version.roomless, host.bit, fetch.roomless is not None)
             if fetch.roomless or was_roomless:
                 # The wait for room says nothing of the fetch's rate.
-                fetch.began_at, fetch.ready_at = now, now + self._time_to_fetch_s(host, version)
+                self._time_anew(fetch, now)
             if fetch.roomless and fetch.waiting:
                 self.dirty_versions[version] = None
             if work is None:
@@ -372,9 +377,15 @@ class CopyIndex:
                     host.called_off.discard(version.name)
             elif work.phase is Phase.FETCHING:
                 self._note_progress(fetch, work, now)
-            elif work.phase is Phase.VERIFYING and work.done_bytes != fetch.done_bytes:
-                # All its bytes have arrived, and are being written back.
-                fetch.done_bytes, fetch.advanced_at, fetch.ready_at = work.done_bytes, now, now
+            elif work.phase is Phase.VERIFYING and work.done_bytes != fetch.checked_bytes:
+                fetch.checked_bytes, fetch.advanced_at = work.done_bytes, now
+                if fetch.has_advanced or fetch.done_bytes >= work.total_bytes:
+                    # All its bytes have arrived, and are being written back.
+                    fetch.ready_at, fetch.left_when_silent_s = now, 0.0
+                else:
+                    # It reads what an earlier try has left, which may all be wrong.
+                    fetch.is_resumed = True
+                    self._time_anew(fetch, now)
             elif work.reason and (work.reason.code, work.reason.cause) == (Code.STALLED, "last_copy"):
                 # What it replaces is being read elsewhere.
                 fetch.advanced_at = now
@@ -382,8 +393,14 @@ class CopyIndex:
                 # The agent has declined it, which counts as having stalled.
                 fetch.advanced_at, self.dirty_versions[version] = -math.inf, None
 
+    def _time_anew(self, fetch: Fetch, now: float) -> None:
+        fetch.began_at, fetch.left_when_silent_s = now, 0.0
+        fetch.ready_at = now + self._time_to_fetch_s(fetch.host, fetch.version)
+
     def _note_progress(self, fetch: Fetch, work: CopyWork, now: float) -> None:
         version = fetch.version
+        if fetch.left_when_silent_s:
+            fetch.began_at, fetch.left_when_silent_s, fetch.first_done_bytes = now, 0.0, None
         if fetch.first_done_bytes is None:
             if fetch.stands_in_line:
                 self.dirty_versions[version] = None
@@ -405,7 +422,9 @@ class CopyIndex:
                 version.fetch_bytes_per_s = max(version.fetch_bytes_per_s, sustained)
         whole_s = self._time_to_fetch_s(fetch.host, version) if work.base else 0.0
         prior_s = _PRIOR_SHARE * (whole_s or self.rates.fetch_s(version))
-        rate = (received + _PRIOR_SHARE * max(1, version.bytes)) / (elapsed_s + prior_s)
+        prior_bytes = _PRIOR_SHARE * max(1, version.bytes)
+        fastest = max(prior_bytes / prior_s, work.bytes_per_s) if fetch.is_resumed else math.inf
+        rate = min((received + prior_bytes) / (elapsed_s + prior_s), fastest)
         fetch.ready_at = now + max(0, work.total_bytes - work.done_bytes) / rate
 
 

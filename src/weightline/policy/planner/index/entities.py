@@ -55,6 +55,12 @@ class Fetch:
     done_bytes: int = 0
     first_done_bytes: int | None = None
     """What the machine had already: shared files, or an earlier try."""
+    checked_bytes: int = 0
+    """Of what it has fetched, or of what an earlier try has left."""
+    is_resumed: bool = False
+    """The chunks that an earlier try has left then count all at once, which says nothing of the link."""
+    left_when_silent_s: float = 0.0
+    """Until its next report. The time for which a machine is away brings its fetch no nearer to the end."""
     blocked: bool = False
     is_stranded: bool = False
     """It cannot read the origin, and has no other source."""
@@ -78,11 +84,15 @@ class Fetch:
 
     @property
     def is_untried_relief(self) -> bool:
-        return self.purpose is Purpose.RELIEF and self.done_bytes <= (self.first_done_bytes or 0)
+        return self.purpose is Purpose.RELIEF and not self.has_advanced
+
+    @property
+    def has_advanced(self) -> bool:
+        return self.done_bytes > (self.first_done_bytes or 0)
 
     def remaining_s(self, now: float) -> float:
         """The longer a fetch is overdue, the longer it is likely to take yet."""
-        return abs(self.ready_at - now)
+        return max(abs(self.ready_at - now), self.left_when_silent_s)
 
 
 @dataclass(slots=True, eq=False)
