@@ -72,6 +72,21 @@ def test_marked_copies_count_only_if_they_make_room_for_any_version(largest_mb, 
     assert len(cluster.origin_reads) == (not stays)
 
 
+@pytest.mark.parametrize("away", [("m1",), ("m1", "m2", "m3")])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_nothing_goes_merely_because_the_custodians_of_marked_copies_are_away(away, restarts):
+    cluster = full(4, 61, held=0)
+    cluster.cache(SOLE[0], "m1", "m2", "m3")
+    for version in SOLE:
+        cluster.cache(version, "m0")
+    for name in away:
+        cluster.nodes[name].cut_at = cluster.now
+    if restarts:
+        cluster.restart("m0")
+    cluster.run(60)
+    assert held(cluster) == SOLE and not cluster.origin_reads
+
+
 @pytest.mark.parametrize(
     ("it_is", "victim"), [("in use", "other:1"), ("idle", "old:1"), ("retired", "old:1")]
 )

@@ -71,9 +71,7 @@ class Reserve:
             int(RESERVE_SHARE * usage.capacity_bytes),
             usage.capacity_bytes - usage.used_bytes,
         )
-        marked_bytes = _spare_bytes(
-            usage, unleased, kept, lambda v: leases.is_evictable(v, now), leases.largest_bytes
-        )
+        marked_bytes = _spare_bytes(usage, unleased, kept, self._is_marked(now), leases.largest_bytes)
         self.bytes = int(max(0, min(most_bytes, leases.largest_bytes - marked_bytes)))
         self._counts_marked = self.bytes < most_bytes
         self._last_copies.reserve_holds_any = leases.orders.room_bytes <= most_bytes
@@ -86,13 +84,20 @@ class Reserve:
         self.ready_bytes = room(lambda version: leases.is_covered(version, now))
         self.shared_bytes = room(lambda version: leases.has_other_holder(version) and version not in late)
 
+    def _is_marked(self, now: float) -> Callable[[str], bool]:
+        """Or will be once its custodians are back or replaced. One cut suspends most of a fleet's marks."""
+        leases = self._leases
+        suspended = {*leases.orders.guarded}.difference(leases.orders.broken)
+        return lambda version: version in suspended or leases.is_evictable(version, now)
+
     def _begin_round(
         self, usage: DiskUsage, needs: Needs, unleased: list[Copy], kept: Collection[str], now: float
     ) -> None:
         if (lack := self.bytes - (usage.capacity_bytes - usage.used_bytes)) <= 0 or not self.bytes:
             return
         if self._counts_marked:
-            unleased = [c for c in unleased if c.precious and not self._leases.is_evictable(c.version, now)]
+            is_marked = self._is_marked(now)
+            unleased = [copy for copy in unleased if copy.precious and not is_marked(copy.version)]
             kept = {*kept, *(name for name in usage.leftovers if not usage.is_precious(name))}
         # The copy that was used last is the likeliest to be started, or to be the next delta's base.
         latest = max(
