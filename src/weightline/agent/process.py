@@ -37,6 +37,7 @@ from weightline.net.network import HOST_NETWORK, Network
 from weightline.net.pki.identity import Credentials
 from weightline.policy.agent import AgentSettings, AgentState, actions, events, layout
 from weightline.policy.agent.machine import ROUTINE
+from weightline.policy.agent.restarts import AWAY_AFTER_S
 from weightline.policy.agent.verifier import STANDSTILL_S
 from weightline.protocol import messages
 from weightline.protocol.controller_connection import ControllerConnection
@@ -165,6 +166,7 @@ class Agent:
             controllers, context, network, self._spec(), self._hear, Random(), self._tick
         )
         self._link.barred.update(self._known.barred)
+        self._transfers.context.has_leader = lambda: self._link.orders_age_s < AWAY_AFTER_S
         self._passages = Passages(self._send_if_upgraded)
         self._confirmations = Confirmations(
             self._transfers.context.origin_reader, self._link.send, self._emit

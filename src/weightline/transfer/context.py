@@ -48,6 +48,8 @@ class TransferContext:
         self.outbound = Direction(config, inbound=False)
         self.take_blocks: Callable[[int], None] = lambda count: None
         """Called before so many bytes may be written, and may wait. What was not written is given back."""
+        self.has_leader: Callable[[], bool] = lambda: False
+        """Whether the controllers are at work, so that a fetch which lacks a plan will get one."""
         self.disk_reads = RateLimiter(config.disk_bytes_per_s)
         self.rebuilt_bytes = 0
         self.unrebuilt_bytes = 0

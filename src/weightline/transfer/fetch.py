@@ -37,6 +37,8 @@ PLAN_WAIT_S = (3.0, 6.0)
 
 It is longer than a failover, and spread so that the origin sees no spike.
 """
+LATE_PLAN_S = 12.0
+"""For this long, that time stands still while there is a leader. A busy one is late for a whole burst."""
 REASON_AFTER_S = 2.0
 SPENT_S = 1.0
 """A head start is reported as spent so long after its first stripe has stopped, whatever the others do.
@@ -51,6 +53,7 @@ MAX_UNREACHABLE = 8
 _SLOW_DISK = Reason(Code.STALLED, "waiting for this machine's disk to take what has arrived", "slow_disk")
 _SLOW_REBUILD = Reason(Code.STALLED, "waiting for this machine's disk while it rebuilds", "slow_disk")
 _OUT_OF_ROOM = Reason(Code.STALLED, "it has filled the free space, and the rest of its room is being made")
+_ARRIVING = Reason(Code.STALLED, "waiting for its next whole chunk from the origin, which is answering")
 _YIELDING = Reason(Code.STALLED, "a fetch that a start waits for has the link")
 _CHECKING = Keepalive(
     reason=Reason(Code.STALLED, "its source is checking the bytes that it already has"), slow=True
@@ -81,6 +84,7 @@ class Fetch:
         self._rank = 0
         self._allowance = allowance
         self._plan = FetchPlan((Route(origin_after_s=random.uniform(*PLAN_WAIT_S)),))
+        self._has_plan = False
         self._write_back = WriteBack(context.write_back_threads)
         self._copy = ArrivingCopy(
             manifest, targets, context.served, self._write_back, self._explain, allowance
@@ -104,6 +108,7 @@ class Fetch:
 
     def update(self, plan: FetchPlan | None, urgent: bool) -> None:
         """Takes a new plan and priority. If `plan` is None, the last one stays."""
+        self._has_plan |= plan is not None
         if plan is not None and plan != self._plan:
             self._plan = plan
             # A look-up can take 5 s, which should not add to the time that a source's death costs.
@@ -208,13 +213,23 @@ class Fetch:
             self._rebuild = None
             self._halt_fetchers()
         self.needs_source = not self._copy.complete
+        patience = asyncio.create_task(self._bear_with_leader())
         while not (self._stop.is_set() or self._copy.complete):
             if self._stop_fetchers.is_set():
                 self._make_fetchers()
             await asyncio.gather(*(self._ending_on_failure(self._run(each)) for each in self._fetchers))
+        patience.cancel()
         self._write_back.stop()
         await writing
         self._end(None)
+
+    async def _bear_with_leader(self) -> None:
+        until = time.monotonic() + LATE_PLAN_S
+        while not self._has_plan and time.monotonic() < until:
+            for fetcher in self._fetchers if self._context.has_leader() else ():
+                # The wait of a route with no peers counts from when it is given.
+                fetcher.steer(self._plan.route(0))
+            await asyncio.sleep(PLAN_WAIT_S[0] / 6)
 
     async def _prepare(self) -> None:
         sizes = [file.entry.bytes for file in self._copy.files.values()]
@@ -344,6 +359,9 @@ class Fetch:
         machines = [fetcher.machine for fetcher in self._fetchers]
         if reasons := [machine.reason for machine in machines if machine.reason]:
             return min(reasons, key=lambda reason: reason.code == Code.STALLED)
+        # Many reads that share a link can each take seconds over their first chunk.
+        if sources == (ORIGIN,) and now <= self._context.origin_reader.heard_at + REASON_AFTER_S:
+            return _ARRIVING
         message = f"waiting for bytes from {', '.join(sources)}" if sources else "waiting for a source"
         if faults := [machine.last_fault for machine in machines if machine.last_fault]:
             message += f" (gave up on {faults[0]})"

@@ -25,6 +25,7 @@ from weightline.origin.layout import purged_key
 from weightline.origin.listing import exists
 from weightline.origin.store import Origin
 from weightline.origin.stores import Stores
+from weightline.origin.tasks import SharedCalls
 from weightline.records.manifests import FileEntry, Manifest
 from weightline.records.mirrors import Mirror
 from weightline.records.names import version_of
@@ -102,6 +103,10 @@ class OriginReader:
         self.bodies = Hedger(margin=3, least_s=0.5, first_guess_s=1.0)
         """Repeats a range that is slow to arrive in full. The bucket repeats one that gets no answer."""
         self.refusal = OriginRefusal(stores)
+        self.chunk_list = SharedCalls(stores.chunk_list)
+        """Every stripe needs a file's list at the same moment, and that of a terabyte has 15 MB."""
+        self.heard_at = -math.inf
+        """When the origin last gave any of this machine's fetches an answer or bytes."""
         self._inbound = inbound
         self._evidence = Evidence(stores, self._examiner_of)
         self.ranges_proved = self._evidence.ranges_read

@@ -83,6 +83,8 @@ QUEUE_ANSWERS, EASING_PER_S, MOST_EASING = 8, 2.0, 0.12
 """If the last answers were all late, a queue stands on the site's link, and the pace eases in proportion."""
 OTHERS_PARTS = 0.75
 """For this share of its own time, a part may wait behind those of other stripes, which is no queue."""
+LIST_BYTES_PER_S = 1e6
+"""A chunk list comes in one piece, so it shows no progress. It has the time that it takes at this rate."""
 LOST_S = 30.0
 """A read that shows no progress for this long counts as lost.
 
@@ -98,6 +100,11 @@ class _Read(NamedTuple):
     booked_bytes: int
     sent_at: float
     received_before: int
+
+    @property
+    def excused_until(self) -> float:
+        first = self.job.pieces[0]
+        return self.sent_at + (first.size / LIST_BYTES_PER_S if first.chunk == CHUNK_LIST else 0.0)
 
 
 class OriginSource:
@@ -185,6 +192,8 @@ class OriginSource:
             self._reader.release(read.booked_bytes)
             self._received_bytes += read.job.plain_bytes()
             self._measure(read)
+        if self._reads and (now := time.monotonic()) < self._reads[0].excused_until:
+            tally.starved_s, self._reader.heard_at = tally.waited_s, now
         reported, self._reported_bytes = self._reported_bytes, self._arrived_bytes
         tally.arrived_bytes = self._reported_bytes - reported
         if self._reads and (oldest := self._reads[0].outcome).done() and oldest.exception():
@@ -282,7 +291,7 @@ class OriginSource:
         try:
             if run[0].chunk == CHUNK_LIST:
                 async with asyncio.timeout(LOST_S):
-                    chunk_list = await self._reader.stores.chunk_list(file)
+                    chunk_list = await self._reader.chunk_list(file)
                 self._arrived_bytes += len(chunk_list)
                 return memoryview(chunk_list)
             offset, length = run[0].chunk * file.chunk_bytes, sum(piece.size for piece in run)
@@ -336,15 +345,19 @@ class OriginSource:
 
     async def _request(self, file: FileEntry, offset: int, length: int) -> list[Buffer]:
         buffers, heads, asked_at = [], list[float](), time.monotonic()
+
+        def on_head() -> None:
+            heads.append(time.monotonic())
+            self._reader.heard_at = heads[-1]
+
         # Only a range that may take long has to show that it is moving. Others come in one buffer.
         at_once = length <= self._ahead_bytes or self._reader.arriving_bytes_per_s > FAST_BYTES_PER_S
         async with asyncio.timeout(LOST_S) as silence:
-            async for buffer in self._reader.stores.read(
-                file, offset, length, at_once, lambda: heads.append(time.monotonic())
-            ):
+            async for buffer in self._reader.stores.read(file, offset, length, at_once, on_head):
                 buffers.append(buffer)
                 self._arrived_bytes += len(buffer)
-                self._first_bytes_at = min(self._first_bytes_at, time.monotonic())
+                self._reader.heard_at = now = time.monotonic()
+                self._first_bytes_at = min(self._first_bytes_at, now)
                 if not at_once:
                     silence.reschedule(asyncio.get_running_loop().time() + LOST_S)
         self._has_had_range = True

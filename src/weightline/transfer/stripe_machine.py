@@ -8,6 +8,7 @@ from random import Random
 from weightline.records.crossings import LOST_AT_ORIGIN, ORIGIN_UNREAD
 from weightline.records.plans import Peer, Route, StripeState
 from weightline.records.reasons import Code, Reason
+from weightline.records.units import format_bytes
 from weightline.transfer import stripe_events as events
 from weightline.transfer.lag import Lag
 from weightline.transfer.meter import Meter
@@ -308,8 +309,10 @@ class StripeMachine:
         return lacking_bytes / SOLE_SOURCE_S if {*around.choices} <= {self.reading} else 0.0
 
     def _found_slow(self, source: SourceId, lag: Lag, now: float) -> None:
-        problem = f"{source.name if isinstance(source, Peer) else 'the origin'}: it sends only "
-        problem += f"{lag.bytes_per_s / 1000:,.1f} kB/s"
+        # The fault may as well be this machine's own link.
+        problem = f"{source.name if isinstance(source, Peer) else 'the origin'}: "
+        problem += f"only {format_bytes(lag.bytes)}" if lag.bytes else "nothing"
+        problem += f" came from it in {lag.span_s:.0f} s"
         was_slow = self.router.is_slow(source)
         delivers = self.chunks_kept > self._kept_at_verdict or lag.bytes_per_s >= HOPELESS_BYTES_PER_S
         self.router.found_slow(source, lag.bytes_per_s, now - lag.span_s, now)
