@@ -112,7 +112,7 @@ if __name__ == "__main__":
     parser.add_argument("cases", nargs="+", choices=["none", "restart", "power", "cut"])
     parser.add_argument("--machines", type=int, default=100)
     parser.add_argument("--explain", type=int, default=0, help="how many of the last replicas to explain")
-    parser.add_argument("--dir", type=Path, help="where the cluster's folder is made")
+    parser.add_argument("--dir", type=Path, default=Path("/dev/shm"), help="needs 10 MB a machine")
     parser.add_argument("--keep", action="store_true", help="keep that folder, with its logs")
     options = parser.parse_args()
     for case in options.cases:

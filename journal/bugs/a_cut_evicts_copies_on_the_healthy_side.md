@@ -6,7 +6,7 @@
 
 **Cause.** A machine counts marked copies towards its reserve. Marks need three custodians that answer, and a cut of a third takes one from seven versions in ten. The leader rightly waits for those to return, but each full machine made up for the lost marks with free space at once. A restart of all agents did the same.
 
-**Fix.** A copy that other machines have in custody counts towards the reserve even while its mark is suspended, unless the origin has lost the version. It still goes only after its checks.
+**Fix.** Orders name the copies whose marks are only suspended, because a sound custodian is away or drains. These still count towards the reserve, unless the origin has lost the version, and still go only after their checks. Counting every copy that has another custodian was tried first. It needs no new field, but it also shrank the reserve when nothing had failed, and the simulated `small disks` then refused two starts.
 
 **Test.** `test_nothing_goes_merely_because_the_custodians_of_marked_copies_are_away` in `tests/unit/policy/test_reserve.py`.
 

@@ -25,7 +25,7 @@ from weightline.records.versions import Version
 
 MOST_WISHES, MOST_ATTACHED = 256, 8_000
 """In one machine's orders, which must fit a message. A restore has only the servers to go by for the rest."""
-_OF_RECORDS = "held", "last", "sole", "evictable", "guarded", "prove", "thin"
+_OF_RECORDS = "held", "last", "sole", "evictable", "guarded", "prove", "thin", "suspended"
 
 
 def orders_for(
@@ -114,7 +114,7 @@ def amended(
 ) -> CustodyOrders:
     """What the orders become when only the `Custody` records of these names have changed."""
     lists = {field: list(filterfalse(changed.__contains__, getattr(orders, field))) for field in _OF_RECORDS}
-    held, last, sole, evictable, guarded, prove, thin = lists.values()
+    held, last, sole, evictable, guarded, prove, thin, suspended = lists.values()
     reads = {name: read for name, read in orders.reads.items() if name not in changed}
     for record in filter(None, map(state.custody.get, changed)):
         name, is_current = record.name, record.generation == generation
@@ -131,6 +131,7 @@ def amended(
         else:
             guarded.append(name)
             thin += [name] * (record.covered and is_current)
+            suspended += [name] * (record.suspended and is_current)
         if machine in record.proving:
             prove.append(name)
     return replace(orders, reads=reads, **{field: tuple(sorted(names)) for field, names in lists.items()})
@@ -153,9 +154,8 @@ def leases_changed(state: CatalogState, transitions: Iterable[Transition]) -> di
         elif isinstance(record, Custody):
             both = [each for each in (old, new) if isinstance(each, Custody)]
             machines |= {name: None for each in both for name in (*each.machines, *each.proving)}
-            concerns_all = (
-                len(both) == 1 or len({(each.covered, each.thin, each.generation) for each in both}) > 1
-            )
+            marks = {(each.covered, each.thin, each.suspended, each.generation) for each in both}
+            concerns_all = len(both) == 1 or len(marks) > 1
         if record and concerns_all:
             for name in copy_names(record) if isinstance(record, Version) else [record.name]:
                 machines |= state.holders.get(name, {}) | state.remains_on.get(name, {})

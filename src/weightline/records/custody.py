@@ -44,6 +44,8 @@ class Custody(Data, tag="custody"):
     """There is one custodian, and no other holder could take over from it."""
     thin: bool = False
     """Fewer than three such custodians cover it, and none has just read its copy."""
+    suspended: bool = False
+    """It marks no others only until a custodian that is away, or drains, is back or has been replaced."""
 
     @property
     def marks_others(self) -> bool:
@@ -87,6 +89,8 @@ class CustodyOrders(Data):
     by_rule: tuple[str, ...] = ()
     """Those of `purged` that a rule has let go, and no operator."""
     has_other_sites: bool = False
+    suspended: tuple[str, ...] = ()
+    """Those of `guarded` whose marks are only suspended."""
 
 
 class CustodyReport(Data):

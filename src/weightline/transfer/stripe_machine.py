@@ -8,7 +8,6 @@ from random import Random
 from weightline.records.crossings import LOST_AT_ORIGIN, ORIGIN_UNREAD
 from weightline.records.plans import Peer, Route, StripeState
 from weightline.records.reasons import Code, Reason
-from weightline.records.units import format_bytes
 from weightline.transfer import stripe_events as events
 from weightline.transfer.lag import Lag
 from weightline.transfer.meter import Meter
@@ -311,8 +310,8 @@ class StripeMachine:
     def _found_slow(self, source: SourceId, lag: Lag, now: float) -> None:
         # The fault may as well be this machine's own link.
         problem = f"{source.name if isinstance(source, Peer) else 'the origin'}: "
-        problem += f"only {format_bytes(lag.bytes)}" if lag.bytes else "nothing"
-        problem += f" came from it in {lag.span_s:.0f} s"
+        rate = f"only {lag.bytes_per_s / 1000:,.1f} kB/s came from it"
+        problem += rate if lag.bytes else f"nothing came from it for {lag.span_s:.0f} s"
         was_slow = self.router.is_slow(source)
         delivers = self.chunks_kept > self._kept_at_verdict or lag.bytes_per_s >= HOPELESS_BYTES_PER_S
         self.router.found_slow(source, lag.bytes_per_s, now - lag.span_s, now)

@@ -87,7 +87,7 @@ class Reserve:
     def _is_marked(self, now: float) -> Callable[[str], bool]:
         """Or will be once its custodians are back or replaced. One cut suspends most of a fleet's marks."""
         leases = self._leases
-        suspended = {*leases.orders.guarded}.difference(leases.orders.broken)
+        suspended = {*leases.orders.suspended}
         return lambda version: version in suspended or leases.is_evictable(version, now)
 
     def _begin_round(

@@ -3,12 +3,14 @@
 from collections import Counter, defaultdict
 from itertools import islice
 
+from msgspec.structs import replace
+
 from weightline.policy.planner import Planner
 from weightline.policy.scheduler.cache import SchedulerCache
 from weightline.policy.scheduler.handover import CustodyReports, Handover
 from weightline.policy.scheduler.liveness import Liveness
 from weightline.records.catalog import Deletion
-from weightline.records.custody import Custody, CustodyReport
+from weightline.records.custody import CUSTODIANS, Custody, CustodyReport
 from weightline.records.leases import Lease, Purpose, lease_name
 from weightline.records.machines import Duty, Inventory, Machine
 from weightline.records.parts import copy_names
@@ -148,6 +150,9 @@ class Custodies:
                 self._fresh_until[name] = cache.working_s + FRESH_READ_S
             new = handover.decide(name in self._fresh_until)
             self._searched += handover.searched
+            if new and not (new.marks_others or version.origin_broken):
+                counted = sum(each.sound or bool(old and old.suspended) for each in new.custodians)
+                new = replace(new, suspended=counted >= CUSTODIANS)
         if new != old:
             cache.write(new or Deletion(Custody, name))
 
