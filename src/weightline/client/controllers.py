@@ -5,6 +5,7 @@ handshake is kept whatever the answer was, retries slow down, and hedging waits 
 journal/reconnect-storms.md has the measurements.
 """
 
+import math
 import random
 import ssl
 import threading
@@ -93,6 +94,8 @@ class Attempt:
         self.delay_s = 0.0
         """From the request to the beginning of its answer."""
         self.sent = False
+        self.beat_at = -math.inf
+        """When its controller last showed that it is still at work on a long call."""
         self._looked_up_at: float | None = self.began if self.connection.sock else None
         self._lock = threading.Lock()
         self._abandoned = self._pooled = False
@@ -157,7 +160,11 @@ class Attempt:
         self.delay_s = time.monotonic() - asked_at
         if response.status == 200 and call.stream:
             return
-        self.body = response.read()
+        parts = []
+        while response.getheader(LATE_HEADER) and (part := response.read1()):
+            parts.append(part)
+            self.beat_at = time.monotonic()
+        self.body = b"".join((*parts, response.read()))
         if response.headers.get_content_type() != "application/json":
             raise HTTPException(f"HTTP {response.status} {response.reason}, not from a Weightline controller")
         status = response.status
@@ -264,7 +271,8 @@ class _Race:
         if not self._free_at:
             return self._hedge_s
         now, controller = time.monotonic(), min(self._free_at, key=self._free_at.__getitem__)
-        if (wait_s := max(self._next_at, self._free_at[controller]) - now) > 0:
+        silent_at = (attempt.beat_at + self._hedge_s for attempt in self._running)
+        if (wait_s := max(self._next_at, self._free_at[controller], *silent_at) - now) > 0:
             return wait_s
         del self._free_at[controller]
         call = self._call

@@ -10,6 +10,7 @@ import pytest
 
 from tests.support.clusters.local import eventually
 from weightline.client import Client, WeightlineError, controllers
+from weightline.controller.api.late import BEAT_S
 from weightline.records.views import LATE_HEADER
 
 BEGAN_AT = 1000.0
@@ -21,6 +22,7 @@ class Work:
 
     def __init__(self) -> None:
         self.now, self.takes_s, self.copies, self.reply = BEGAN_AT, 0.0, [], (200, NOTHING)
+        self.beats = True
         self.begun, self.done = threading.Event(), threading.Event()
 
 
@@ -37,6 +39,9 @@ def work(monkeypatch):
                 work.done.set()
                 return super().get()
             eventually(lambda: all(each.sent for each in work.copies))
+            eventually(
+                lambda: not work.beats or all(each.beat_at > work.now - BEAT_S for each in work.copies)
+            )
             work.now += min(timeout, 1.0) + 1e-6
             raise Empty
 
@@ -64,7 +69,7 @@ def client(work, tmp_path):
             if is_long := self.path != "/v1/lookups":
                 work.begun.set()
                 while not work.done.wait(0.01):
-                    self.wfile.write(b" ")
+                    self.wfile.write(b" " * work.beats)
             status, body = work.reply if is_long else (200, NOTHING)
             self.wfile.write(json.dumps({"status": status, "body": body}).encode())
 
@@ -84,11 +89,16 @@ def client(work, tmp_path):
         server.server_close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a long call is hedged after each minute")
 def test_a_long_verify_runs_on_one_controller(work, client):
     work.takes_s = 150
     client.verify()
     assert len(work.copies) == 1
+
+
+def test_a_long_verify_goes_to_another_controller_after_a_minute_of_silence(work, client):
+    work.takes_s, work.beats = 90, False
+    client.verify()
+    assert len(work.copies) == 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a save's time limit ignores the store's rate")
