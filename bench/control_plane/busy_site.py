@@ -33,6 +33,7 @@ WARM_UP_S, MEASURED_S = 15, 30
 
 class BusyFleet(Fleet):
     hardware = Hardware(760_000_000, 2_000_000, 200_000_000, read_bytes_per_s=2e8, launch_s=0.1)
+    has_mirror = True
 
     @staticmethod
     def size_of(rng: Random) -> int:
