@@ -1,7 +1,9 @@
 """Memory as a tier: what is loaded, what is given up, and where starts go because of it."""
 
+from random import Random
+
 from tests.support.policy.planning import GB, Bench
-from weightline.records.reports import Report
+from weightline.records.reports import CopyWork, Phase, Report
 
 
 def fleet(machines=2, memory=25 * GB, **popularity):
@@ -66,3 +68,25 @@ def test_a_machine_with_the_runtimes_cache_is_preferred_even_if_it_must_fetch():
     bench.planner.heard(Report("m1", 1, 1, 0, 0, caches=(("other", "a:1"),)), bench.now)
     bench.planner.heard(Report("m2", 1, 1, 0, 0, caches=(("serve", "a:1"),)), bench.now)
     assert [start.machine for start in bench.start("a:1", 2)] == ["m2", "m0"]
+
+
+def test_a_report_of_reads_and_memory_changes_only_those_copies_and_as_a_whole_review_would(monkeypatch):
+    bench, rng = fleet(1, **{f"v{number}": 0 for number in range(8)}), Random(1)
+    bench.start("v0:1", gpus=1)
+    index, names, reviews = bench.planner._index, [*bench.held("m0"), "unheld:1"], []
+    host, review = index.fleet.by_name["m0"], index.review_warm
+    monkeypatch.setattr(index, "review_warm", reviews.append)
+
+    def warmth():
+        index.fleet.count_slots()
+        return dict(host.warm), [(each.warm, each.slots) for each in index.versions.values()]
+
+    for number in range(200):
+        reads = tuple(CopyWork(name, Phase.VERIFYING, 0, 1) for name in rng.sample(names, rng.randrange(3)))
+        resident = tuple(rng.sample(names, rng.randrange(4)))
+        report = Report("m0", 1, number, 0, 0, work=reads, resident=resident, read_bytes_per_s=GB)
+        bench.planner.heard(report, bench.now)
+        heard = warmth()
+        review(host)
+        assert heard == warmth()
+    assert not reviews

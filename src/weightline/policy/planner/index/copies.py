@@ -2,8 +2,9 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from functools import partial
+from operator import attrgetter
 from random import Random
 
 from msgspec.structs import replace
@@ -87,9 +88,11 @@ class CopyIndex:
 
     def review_warm(self, host: MachineEntry) -> None:
         """A copy is warm if it is in memory or on its way there. One too large for that is warm on disk."""
+        self.fleet.set_warm(host, [*self._warm_among(host, host.held), *host.fetches])
+
+    def _warm_among(self, host: MachineEntry, held: Iterable[VersionState]) -> list[VersionState]:
         memory, needed = self.memory_bytes(host), {*host.live, *host.reads}
-        warm = [v for v in host.held if v.bytes >= memory or v in needed or v.verified & host.bit]
-        self.fleet.set_warm(host, [*warm, *host.fetches])
+        return [v for v in held if v.bytes >= memory or v in needed or v.verified & host.bit]
 
     def set_version(self, version: VersionState, record: Version | None) -> None:
         if record and record.terms.parts:
@@ -279,14 +282,34 @@ class CopyIndex:
         self.set_load(host, host.load)
 
     def set_load(self, host: MachineEntry, version: VersionState | None) -> None:
+        self._set_reads(host, version)
+        self._warm_changed(host)
+
+    def _set_reads(self, host: MachineEntry, version: VersionState | None) -> set[VersionState]:
+        """Returns the copies whose reads have begun or ended."""
         reads = {*map(self.version, _reads(host.report)), *([version] if version else [])}
-        for changed in reads ^ host.reads:
-            changed.loading ^= host.bit
+        for each in (changed := reads ^ host.reads):
+            each.loading ^= host.bit
         host.load, host.reads = version, reads
         self.reading = assign(self.reading, host.bit, bool(reads))
         self.pinning = assign(self.pinning, host.bit, not reads.isdisjoint(host.live))
-        self._warm_changed(host)
         self.fleet.freed[host] = None
+        return changed
+
+    def _hear_of_memory(self, host: MachineEntry, last: Report) -> None:
+        """Looks only at the copies that have come into memory or left it, or whose reads have changed."""
+        resident = host.report.resident
+        changed = {*map(self.version, {*resident} ^ {*last.resident})}
+        for version in changed:
+            version.verified ^= host.bit
+        is_loaded = host.load is not None and host.load.name in resident
+        if changed or is_loaded:
+            self.dirty_machines[host] = None
+        changed |= self._set_reads(host, None if is_loaded else host.load)
+        held = sorted((v for v in changed if v in host.held), key=attrgetter("name"))
+        warm = self._warm_among(host, held)
+        for version in held:
+            self.fleet.set_one_warm(host, version, version in warm or version in host.fetches)
 
     def _warm_changed(self, host: MachineEntry) -> None:
         """A machine with very many copies, or one of very many, is reviewed with its advice in a moment."""
@@ -338,12 +361,10 @@ class CopyIndex:
                 default = host.record is None or runtime == host.spec.default_runtime or not report.caches
                 for key in ((runtime, name), (None, name))[: 1 + default]:
                     self.caches[key] = assign(self.caches[key], host.bit, (runtime, name) in report.caches)
-        for name in {*report.protected} ^ {*last.protected}:
+        for name in {*report.protected} ^ {*last.protected} if report.protected != last.protected else ():
             self.version(name).reported_protected ^= host.bit
-        for name in {*report.resident} ^ {*last.resident}:
-            self.version(name).verified ^= host.bit
         if report.resident != last.resident or _reads(report) != _reads(last):
-            self.set_load(host, None if host.load and host.load.name in report.resident else host.load)
+            self._hear_of_memory(host, last)
         if host.standbys or host.clearing_for:
             # A new standby would pin the victim again, which may take long to be checked and evicted.
             awaited = {*(work.version for work in report.work), *(each.name for each in host.fetches)}

@@ -223,6 +223,16 @@ class Fleet:
         self._uncounted[host] = None
         self.count_slots()
 
+    def set_one_warm(self, host: MachineEntry, version: VersionState, is_warm: bool) -> None:
+        if is_warm != (version in host.warm):
+            version.warm ^= host.bit
+            if is_warm:
+                host.warm[version] = host.slots(version)
+                version.slots += host.warm[version]
+            else:
+                version.slots -= host.warm.pop(version)
+                self.thinned[version] = None
+
     def count_slots(self) -> None:
         """Brings each version's `slots` up to date. One batch of starts changes a machine many times."""
         while self._uncounted:
