@@ -49,7 +49,8 @@ async def test_a_new_process_is_not_shown_with_the_disk_use_of_the_last(up):
         with closing(channel):
             channel.send(Hello("first", 0, 0, SPEC))
             welcome = await next_of(heard, Welcome)
-            channel.send(Report("m", welcome.incarnation, 1, welcome.generation, 0, used_bytes=9, remains=()))
+            channel.send(Inventory("m", welcome.incarnation, 1, (), "/w"))
+            channel.send(Report("m", welcome.incarnation, 2, welcome.generation, 0, used_bytes=9, remains=()))
             await asyncio.to_thread(eventually, lambda: client.status().used_bytes == 9)
         while True:
             channel, heard = await call(cluster, "m")

@@ -228,6 +228,7 @@ def _rendered(
         machine = api.state.machines.get(name)
         if (
             machine
+            and not (query and api.render.is_joining(machine))
             and rack in (None, machine.spec.rack)
             and (state is None or state is api.render.machine_state(machine))
         ):

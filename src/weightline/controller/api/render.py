@@ -260,6 +260,11 @@ class Renderer:
             store_failure=self._state.store_failure(machine.name) or None,
         )
 
+    def is_joining(self, machine: Machine) -> bool:
+        """A new machine is left out of lists and sums until it has said what it holds, or falls silent."""
+        is_new = not machine.dead and machine.name not in self._state.inventories
+        return is_new and self._core.telemetry.presence(machine.name) is not Presence.SILENT
+
     def machine_state(self, machine: Machine) -> MachineState:
         if machine.dead:
             return MachineState.DEAD

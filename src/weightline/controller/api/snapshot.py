@@ -279,7 +279,7 @@ class _Survey:
         return self
 
     def machine(self, name: str) -> MachineRow | None:
-        if (record := self._state.machines.get(name)) is None:
+        if (record := self._state.machines.get(name)) is None or self._api.render.is_joining(record):
             return None
         view = self._api.render.machine(record)
         own = self.starts_on(name)

@@ -36,7 +36,7 @@ class FleetTally:
             if old := self._counted.pop(name, None):
                 self.machines[old.state].remove(name)
                 self._count(old, -1)
-            if machine := self._state.machines.get(name):
+            if (machine := self._state.machines.get(name)) and not self._render.is_joining(machine):
                 new = self._counted[name] = self._render.machine(machine)
                 self.machines[new.state].add(name)
                 self._count(new, 1)
