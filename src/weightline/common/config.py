@@ -2,6 +2,7 @@
 
 import ipaddress
 import tomllib
+from functools import lru_cache
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar, dataclass_transform
 from urllib.parse import urlsplit
@@ -295,7 +296,9 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
+@lru_cache
 def refuse_plain_http(key: str, url: str) -> None:
+    """Remembered, since every heartbeat between controllers has all their URLs."""
     parts = urlsplit(url)
     if parts.scheme == "http" and not is_loopback(parts.hostname or ""):
         raise ValueError(f"`{key}` is {url}, but plain HTTP is for loopback only; use https://")

@@ -5,7 +5,6 @@ import logging
 import math
 from collections import deque
 from collections.abc import Callable, Sequence
-from itertools import filterfalse
 from random import Random
 from ssl import SSLContext
 from typing import NamedTuple, NoReturn
@@ -17,7 +16,6 @@ from weightline.net.channel import Channel
 from weightline.net.network import Network
 from weightline.net.pki.identity import Role, Signed
 from weightline.net.pki.refusals import REFUSED
-from weightline.policy.progress import has_only_advanced
 from weightline.protocol.messages import (
     HEARTBEAT_S,
     INCOMPLETE,
@@ -31,10 +29,10 @@ from weightline.protocol.messages import (
     ToAgent,
     Welcome,
 )
+from weightline.protocol.outbox import Outbox
 from weightline.records.machines import MachineSpec
 from weightline.records.orders import Orders
 from weightline.records.reasons import PASSING, Code, Reason, WeightlineError
-from weightline.records.reports import Report
 
 log = logging.getLogger(__name__)
 
@@ -108,14 +106,12 @@ class ControllerConnection:
         """The controllers that were left since the last Welcome, and in which order. They are tried last."""
         self._invited_to: str | None = None
         self._crowded = False
-        self._hushed = False
-        self._reported: Report | None = None
-        self._held: Report | None = None
+        self._outbox = Outbox()
         self._turned_away = 0
         self._mute = 0
         self._unanswered = 0
-        self._beats_sent_at: deque[float] = deque()
-        """Those that the active connection has yet to echo."""
+        self._unechoed: deque[tuple[float, int]] = deque()
+        """When each such heartbeat on the active connection was sent, and after how many reports."""
         self._has_orders = False
         self._orders_current_at = -math.inf
         self._failures = 0
@@ -134,18 +130,14 @@ class ControllerConnection:
         return self._revoked_digest != INCOMPLETE
 
     def send(self, *messages: FromAgent) -> bool:
-        if self._active and self.welcomed and (due := list(filterfalse(self._hold_back, messages))):
-            self._active.channel.send(*due)
+        if self._active and self.welcomed and (due := self._outbox.offer(messages)):
+            # With no room for more, it asks for an echo at once.
+            self._active.channel.send(*due, *([self._note_beat()] if self._outbox.is_full else []))
         return self.welcomed
 
-    def _hold_back(self, message: FromAgent) -> bool:
-        if not isinstance(message, Report):
-            return False
-        if self._hushed and self._reported and has_only_advanced(self._held or self._reported, message):
-            self._held = message
-        else:
-            self._held, self._reported = None, message
-        return self._held is not None
+    def _note_beat(self) -> Heartbeat:
+        self._unechoed.append((asyncio.get_running_loop().time(), self._outbox.sent))
+        return Heartbeat()
 
     def set_spec(self, spec: MachineSpec) -> None:
         if spec != self._spec:
@@ -250,8 +242,8 @@ class ControllerConnection:
 
     async def _converse(self, active: _Connection) -> None:
         self._rejection, self._invited_to, self._unanswered = None, None, 0
-        self._beats_sent_at.clear()
-        self._has_orders = False
+        self._unechoed.clear()
+        self._outbox, self._has_orders = Outbox(), False
         self._failures += 1
         active.channel.on_message = self._hear
         self._say_hello()
@@ -272,13 +264,11 @@ class ControllerConnection:
         match message:
             case Heartbeat():
                 self._unanswered, self._invited_to, self._crowded = 0, message.move_to, message.crowded
-                sent_at = self._beats_sent_at.popleft() if self._beats_sent_at else -math.inf
+                sent_at, sent = self._unechoed.popleft() if self._unechoed else (-math.inf, 0)
                 if self._has_orders and not message.stale:
                     self._orders_current_at = max(self._orders_current_at, sent_at)
-                self._hushed = message.hush
-                if message.new_round or not message.hush:
-                    self._reported = None
-                    self.send(*filter(None, [self._held]))
+                self._outbox.echoed(sent, message.hush, message.new_round)
+                self.send()
                 if message.move_to:
                     # Afresh, since a spare connection from before that controller's fault may be dead.
                     self._start_dialling(message.move_to)
@@ -292,7 +282,7 @@ class ControllerConnection:
                 self._controllers = message.controllers or self._controllers
                 self.welcomed, self._unanswered, self._failures, self._complaint = True, 0, 0, ""
                 self._left.clear()
-                self._held = self._reported = None
+                self._outbox.clear()
                 self._bar(message.barred)
                 self._on_message(message)
             case Revoked():
@@ -335,8 +325,7 @@ class ControllerConnection:
                 self._hang_up()
             self._unanswered += 1
             if self._active:
-                self._beats_sent_at.append(asyncio.get_running_loop().time())
-                self._active.channel.send(Heartbeat())
+                self._active.channel.send(self._note_beat())
             asyncio.get_running_loop().call_soon(self._on_beat)
             await asyncio.sleep(HEARTBEAT_S)
 

@@ -8,12 +8,15 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import cache, partial
 
+from msgspec.structs import replace
+
 from tests.support.simulation.network import NetworkLoop
 from tests.support.simulation.nodes import DEAD_AFTER_S, GPUS, MEMBERS, Controller, Machine
 from tests.support.simulation.world import MACHINES, MANIFESTS, World
 from weightline.controller.api import endpoints
 from weightline.controller.api.context import Api
 from weightline.controller.api.endpoints import EndpointsQuery, list_endpoints
+from weightline.controller.api.fleet import MachinesQuery, list_machines
 from weightline.controller.api.render import Renderer
 from weightline.controller.core import Core
 from weightline.records import commands
@@ -306,6 +309,66 @@ async def a_stream_confirms_a_replica_whose_machine_reports_late_after_a_restart
         send(report)
     confirmation = b'event: serving\ndata: {"id":"%s"' % replica.name.encode()
     await stage._until("it is confirmed", lambda: confirmation in told)
+
+
+def _slow_down(controller: Controller, seconds_a_report: float) -> None:
+    """Its agents' messages are handled in the order of their arrival, and each report takes time."""
+    sessions, line = controller.core._sessions, asyncio.Queue()
+    receive, sessions._receive = sessions._receive, lambda *arrived: line.put_nowait(arrived)
+
+    async def work() -> None:
+        while True:
+            session, message = await line.get()
+            await asyncio.sleep(seconds_a_report * isinstance(message, Report))
+            receive(session, message)
+
+    controller.process.spawn(work())
+
+
+@scene
+async def more_reports_than_the_controllers_can_handle_make_no_machine_move_or_fall_silent(
+    stage: Stage,
+) -> None:
+    for controller in stage.controllers:
+        _slow_down(controller, 0.01)
+    telemetry, connections = stage.cast()[0].core.telemetry, [each.link._active for each in stage.machines]
+    for number in range(2_000):
+        for machine in stage.machines:
+            machine.agent.state._sequence += 1
+            news = {"sequence": machine.agent.state._sequence, "lost_files": (f"{number:064x}",)}
+            machine.link.send(replace(telemetry.reports[machine.name], **news))
+        await asyncio.sleep(0.002)
+        assert len(stage.healthy()) == MACHINES, "a server was given up"
+    await asyncio.sleep(2)
+    assert [each.link._active for each in stage.machines] == connections, "an agent has moved"
+    assert {each.lost_files for each in telemetry.reports.values()} == {news["lost_files"]}
+
+
+@scene
+async def a_new_machine_is_listed_once_it_has_reported_or_fallen_silent(stage: Stage) -> None:
+    controller = stage.controllers[0]
+    api = await controller.process.spawn(_made_api(controller.core))
+
+    async def listed() -> dict[str, MachineState]:
+        page = await controller.process.spawn(list_machines(api, MachinesQuery()))
+        counted = (await controller.process.spawn(api.tally())).machines
+        states = {each.name: each.state for each in page.items}
+        assert states == {name: state for state, names in counted.items() for name in names}
+        return {name: state for name, state in states.items() if name in ("m8", "m9")}
+
+    slow, gone = (Machine(name, stage.rng, stage.referee) for name in ("m8", "m9"))
+    withheld, send = [], slow.link.send
+    slow.link.send, gone.link.send = withheld.append, lambda *_: True
+    await stage._until("they register", lambda: len(api.state.machines) == MACHINES + 2)
+    assert await listed() == {}
+    stage.network.kill(gone.process, with_goodbye=True)
+    send(*withheld)
+    await asyncio.sleep(5)
+    assert await listed() == {"m8": MachineState.READY, "m9": MachineState.SILENT}
+
+
+async def _made_api(core: Core) -> Api:
+    return _api_of(core)
 
 
 async def _play(stage: Stage, name: str) -> None:

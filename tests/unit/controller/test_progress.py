@@ -1,5 +1,6 @@
 """Reports of mere progress cost a controller a bounded effort, and hide nothing."""
 
+import itertools
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -8,6 +9,7 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from tests.support.agent.scene import SPEC
 from weightline.controller.leader import leadership
 from weightline.controller.messages import AgentNews
 from weightline.controller.sessions import agents
@@ -15,8 +17,11 @@ from weightline.controller.sessions.relay import STUDIED_A_TICK, Relay
 from weightline.policy.progress import CROWD
 from weightline.policy.telemetry import Telemetry
 from weightline.protocol.controller_connection import ControllerConnection
-from weightline.protocol.messages import HEARTBEAT_S, Heartbeat
+from weightline.protocol.messages import HEARTBEAT_S, Answer, Heartbeat
+from weightline.protocol.outbox import WINDOW, Outbox
 from weightline.records.crossings import Flow
+from weightline.records.machines import Inventory, Machine
+from weightline.records.orders import Orders
 from weightline.records.plans import FetchDetail, UnreachablePeer
 from weightline.records.reasons import Code, Reason
 from weightline.records.reports import CopyWork, Holding, Phase, Report
@@ -103,7 +108,7 @@ async def test_in_a_crowd_an_agent_reports_progress_once_a_round_and_anything_el
         clock.now = lambda: number * HEARTBEAT_S
         sessions.pace_progress(working)
         link.send(fetching("m0", number, **work))
-        sessions._receive(session, Heartbeat())
+        sessions._receive(session, link._note_beat())
 
     for number in range(1, 14):
         beat(number, CROWD + 1)
@@ -111,6 +116,67 @@ async def test_in_a_crowd_an_agent_reports_progress_once_a_round_and_anything_el
     beat(15, CROWD)
     beat(16, CROWD)
     assert [report.sequence for report in sent] == [1, 2, 4, 8, 12, 14, 15, 16]
+
+
+def reading(beat: int, **fields) -> Report:
+    return replace(fetching("m0", beat, version=f"v{beat}:1", phase=Phase.VERIFYING), **fields)
+
+
+def test_a_verify_costs_one_report_a_heartbeat_and_delays_nothing_else():
+    outbox, answer = Outbox(), Answer(1)
+    assert [sent for beat in range(1, 50) for sent in outbox.offer([reading(beat)])] == [reading(1)]
+    outbox.echoed(outbox.sent, False, False)
+    assert outbox.offer([]) == [reading(49)]
+    assert outbox.offer([reading(50), answer]) == [reading(50), answer]
+    assert outbox.offer([reading(51, slow_disk=True)]) == [reading(51, slow_disk=True)]
+
+
+def test_beyond_the_window_only_the_newest_state_is_sent_and_the_inventory_first():
+    outbox = Outbox()
+    news = [(Inventory("m0", 1, n, (), "/w"), Report("m0", 1, n, 1, n)) for n in range(100)]
+    assert sum(len(outbox.offer(pair)) for pair in news) == WINDOW
+    outbox.echoed(0, False, False)
+    assert outbox.offer([]) == []
+    outbox.echoed(WINDOW, True, False)
+    assert outbox.offer([]) == [*news[-1]]
+
+
+async def test_the_other_controllers_get_only_the_reports_of_a_start_that_the_leader_acts_on():
+    passed, machine = [], Machine("m0", SPEC, 1, "p")
+    mesh = SimpleNamespace(name="c0", hears=bool, send_to_others=lambda news: passed.extend(news.reports))
+    relay = Relay(SimpleNamespace(listening_s=0.0, monotonic=float), mesh, Telemetry())
+    numbers = itertools.count()
+
+    def report(state: State | None, phase: Phase | None, reason: Reason | None = None) -> list[Phase | None]:
+        starts = (Start("s", StartSpec("a:1"), state, 0.0, "m0"),) if state else ()
+        held = (Holding("s", 0, StartSpec("a:1"), (), phase, reason=reason),) if phase else ()
+        relay.pass_news(
+            Report("m0", 1, number := next(numbers), 1, number, held), Orders(1, number, machine, starts)
+        )
+        return flushed()
+
+    def flushed() -> list[Phase | None]:
+        passed.clear()
+        relay._flush()
+        return [each.holdings[0].phase if each.holdings else None for each in passed]
+
+    assert report(None, None) == [None]
+    life = {
+        State.QUEUED: (Phase.WAITING, Phase.PINNED),
+        State.PLACED: (Phase.PINNED, Phase.STARTING, Phase.READY),
+        State.RUNNING: (Phase.READY,),
+        State.STOPPING: (Phase.STOPPING, Phase.EXITED),
+        None: (None,),
+    }
+    seen = [each for state, phases in life.items() for phase in phases for each in report(state, phase)]
+    assert seen == [Phase.PINNED, Phase.READY, Phase.EXITED]
+    relay.tick()
+    assert flushed() == [None]
+    assert report(State.PLACED, Phase.STARTING, Reason(Code.STALLED, "slow")) == [Phase.STARTING]
+    assert report(State.RUNNING, Phase.READY) + report(State.RUNNING, Phase.STOPPING) == [
+        Phase.READY,
+        Phase.STOPPING,
+    ]
 
 
 def test_a_leader_takes_a_whole_fleets_news_a_part_at_each_step(monkeypatch):

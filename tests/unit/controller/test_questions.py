@@ -4,6 +4,7 @@ import asyncio
 from random import Random
 from types import SimpleNamespace
 
+from weightline.controller.messages import Ask
 from weightline.controller.sessions import agents
 from weightline.controller.sessions import questions as asking_module
 from weightline.controller.sessions.questions import Questions
@@ -44,3 +45,17 @@ async def test_a_question_reaches_an_agent_that_comes_back_to_the_same_controlle
         assert sent.empty()
     questions.answered(Answer(question.id, checked=("m:1",)))
     assert (await asking).checked == ("m:1",)
+
+
+async def test_a_repeat_that_crosses_the_answer_has_no_disk_read_again():
+    sessions, asked, answers = agents.AgentSessions(*[None] * 5), [], []
+    questions = Questions(
+        SimpleNamespace(send=lambda _, answer: answers.append(answer)), sessions, None, Random(0)
+    )
+    session = sessions._sessions["m0"] = agents._Session("m0", SimpleNamespace(send=asked.append))
+    ask, answer = Ask(7, "m0", VerifyCopies()), Answer(7, checked=("m:1",))
+    questions.pass_on("c1", ask)
+    session.open_questions.clear()
+    questions.pass_back("m0", answer)
+    questions.pass_on("c1", ask)
+    assert (len(asked), answers) == (1, [answer, answer])

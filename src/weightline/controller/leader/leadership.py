@@ -145,15 +145,16 @@ class Leadership:
         self._broken = True
 
     def hear(self, news: list[Report | Inventory]) -> None:
-        def hear_each(now: float) -> None:
+        with self._guard():
+            now = self._clock.now()
             for item in news:
                 if self._term and self._news_left <= 0:
                     self._unheard[item.machine if isinstance(item, Report) else item.name] = None
                 else:
                     self._news_left -= 1
                     self.scheduler.hear(item, now)
-
-        self._tell(hear_each)
+        if self._unheard or self.scheduler.has_news or any(map(_is_in_trouble, news)):
+            self.wake()
 
     def hear_progress(self, reports: dict[str, Report]) -> None:
         # One that overtook its machine's other news would make that look like mere progress too.
@@ -309,3 +310,8 @@ class Leadership:
             if report := telemetry.reports.get(machine):
                 self.scheduler.hear(report, now)
             self.scheduler.set_presence(machine, telemetry.presence(machine), now)
+
+
+def _is_in_trouble(news: Report | Inventory) -> bool:
+    """The fan-outs may be able to help."""
+    return isinstance(news, Report) and any(work.reason for work in news.work)

@@ -370,7 +370,7 @@ class AgentSessions:
                 self._greet_waiting()
             # The name comes from the certificate, so no agent can speak for another machine.
             case Report(machine=session.name, incarnation=session.incarnation) if active:
-                self._relay.pass_news(message)
+                self._relay.pass_news(message, session.orders)
                 self._adopt_orphans(session, message)
             case Inventory(name=session.name, incarnation=session.incarnation) if active:
                 is_on_record = self._catalog.format >= ERRANDS_LEVEL

@@ -33,7 +33,9 @@ class Questions:
         self._telemetry = telemetry
         self._ids = itertools.count(rng.getrandbits(62))
         self._asked: dict[int, asyncio.Future[Answer]] = {}
-        self._passed_on: dict[tuple[str, int], str] = {}
+        self._passed_on: dict[tuple[str, int], tuple[str, Query]] = {}
+        self._verdicts: dict[tuple[str, int], Answer] = {}
+        """Recent answers to VerifyCopies. A repeat that crosses one must not have the disk read again."""
 
     async def ask(self, machine: str, ask: Query) -> Answer:
         loop = asyncio.get_running_loop()
@@ -64,9 +66,12 @@ class Questions:
         return answer.result()
 
     def pass_on(self, asker: str, ask: Ask) -> None:
-        if (key := (ask.machine, ask.id)) not in self._passed_on:
+        if answer := self._verdicts.get(key := (ask.machine, ask.id)):
+            self._mesh.send(asker, answer)
+            return
+        if key not in self._passed_on:
             asyncio.get_running_loop().call_later(_timeout_s(ask.ask), self._passed_on.pop, key, None)
-        self._passed_on[key] = asker
+        self._passed_on[key] = asker, ask.ask
         self._sessions.ask(ask.machine, Question(ask.id, ask.ask))
 
     def answered(self, answer: Answer) -> None:
@@ -81,7 +86,11 @@ class Questions:
         )
 
     def pass_back(self, machine: str, answer: Answer) -> None:
-        if asker := self._passed_on.pop((machine, answer.id), None):
+        if passed_on := self._passed_on.pop(key := (machine, answer.id), None):
+            asker, query = passed_on
+            if isinstance(query, VerifyCopies):
+                self._verdicts[key] = answer
+                asyncio.get_running_loop().call_later(2 * REPEAT_S[1], self._verdicts.pop, key, None)
             self._mesh.send(asker, answer)
 
 

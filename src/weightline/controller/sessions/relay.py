@@ -9,11 +9,15 @@ from msgspec.structs import replace
 from weightline.controller.clock import Clock
 from weightline.controller.mesh import Mesh
 from weightline.controller.messages import AgentNews
+from weightline.policy.progress import only_confirms
 from weightline.policy.telemetry import RECONNECT_S, Telemetry
 from weightline.records.machines import Inventory
+from weightline.records.orders import Orders
 from weightline.records.reports import Presence, Report
 
 BATCH_S = 0.005
+BATCH_S_AN_ITEM, LONGEST_BATCH_S = 0.000_2, 0.2
+"""Every controller takes in every batch. So a large one puts off the next, whose news replace each other."""
 ENTRIES_A_MESSAGE = 10_000
 """Starts, attachments and copies, after which no further machine's news is added."""
 STUDIED_A_TICK = 100
@@ -40,11 +44,13 @@ class Relay:
         self._in_line: dict[str, None] = {}
         self._inventories: dict[str, Inventory] = {}
         self._reports: dict[str, Report] = {}
+        self._confirmations: dict[str, Report] = {}
+        """These wait for the next tick. Most are replaced before then."""
         self._skimmed: dict[str, None] = {}
         """The machines whose latest report has yet to be passed to `on_news`, the longest waiting first."""
         self._studies_left = STUDIED_A_TICK
         self._flush_due = False
-        self._flushed_at = 0.0
+        self._flush_at = 0.0
         self._senders: dict[str, None] = {}
         self._generation = 0
         """The image's, or 0 before its first load."""
@@ -61,7 +67,7 @@ class Relay:
         void = bool({*self._heard_under, self._generation} - {0, generation})
         self._generation, self._heard_under = generation, set()
         if void:
-            self._inventories, self._reports = {}, {}
+            self._inventories, self._reports, self._confirmations = {}, {}, {}
             self._telemetry.reports.clear()
             self._telemetry.inventories.clear()
             self._mesh.hang_up()
@@ -75,18 +81,23 @@ class Relay:
         self._in_line[machine] = None
         self._flush_soon()
 
-    def pass_news(self, news: Report | Inventory) -> None:
-        if isinstance(news, Report):
-            self._reports[news.machine] = news
-        else:
+    def pass_news(self, news: Report | Inventory, orders: Orders | None = None) -> None:
+        """`orders` are the last that the agent was sent."""
+        if isinstance(news, Inventory):
             self._inventories[news.name] = news
+        else:
+            last = self._confirmations.pop(news.machine, None) or self._telemetry.reports.get(news.machine)
+            if last and orders and news.machine not in self._reports and only_confirms(last, news, orders):
+                self._confirmations[news.machine] = news
+                return
+            self._reports[news.machine] = news
         self._flush_soon()
 
     def repeat(self, machine: str) -> None:
         """For a silent machine that is heard on the same connection: `introduce` has left it out."""
         if inventory := self._telemetry.inventories.get(machine):
             self._inventories.setdefault(machine, inventory)
-        if report := self._telemetry.reports.get(machine):
+        if report := self._confirmations.pop(machine, None) or self._telemetry.reports.get(machine):
             self._reports.setdefault(machine, report)
 
     def introduce(self, controller: str) -> None:
@@ -162,6 +173,9 @@ class Relay:
 
     def tick(self) -> None:
         self._study()
+        if self._confirmations:
+            self._reports, self._confirmations = self._confirmations | self._reports, {}
+            self._flush_soon()
         for controller in self._senders:
             self._telemetry.set_relaying(controller, self._mesh.hears(controller), self._clock.listening_s)
         self._telemetry.tick(self._clock.listening_s)
@@ -169,10 +183,11 @@ class Relay:
     def _flush_soon(self) -> None:
         if not self._flush_due:
             self._flush_due = True
-            asyncio.get_running_loop().call_at(self._flushed_at + BATCH_S, self._flush)
+            asyncio.get_running_loop().call_at(self._flush_at, self._flush)
 
     def _flush(self) -> None:
-        self._flush_due, self._flushed_at = False, asyncio.get_running_loop().time()
+        pause_s = min(BATCH_S_AN_ITEM * (len(self._reports) + len(self._inventories)), LONGEST_BATCH_S)
+        self._flush_due, self._flush_at = False, asyncio.get_running_loop().time() + max(BATCH_S, pause_s)
         arrived, left, silent = (
             tuple(machine for machine, presence in self._presence.items() if presence is wanted)
             for wanted in (Presence.HEARD, Presence.UNKNOWN, Presence.SILENT)

@@ -60,7 +60,7 @@ from weightline.records.commands import Command, Outcome
 from weightline.records.guidance import Guidance
 from weightline.records.machines import Inventory, Machine
 from weightline.records.reasons import Reason, WeightlineError
-from weightline.records.reports import Presence, Report
+from weightline.records.reports import Phase, Presence, Report
 from weightline.records.starts import Start, StartSpec
 from weightline.records.teams import team_of
 from weightline.records.versions import Version
@@ -247,6 +247,11 @@ class Scheduler:
         self.planner.heard(news, now)
         if last is None or (last.generation, last.incarnation) != (news.generation, news.incarnation):
             self.liveness.review(news.machine)
+
+    @property
+    def has_news(self) -> bool:
+        """Whether a step has more to do than to bring advice up to date, which can wait for the next beat."""
+        return bool(self._due)
 
     def note_progress(self, reports: dict[str, Report]) -> None:
         """Takes in reports that `Telemetry.skim` has passed, at next to no cost. `hear` some of them later.
@@ -568,9 +573,12 @@ def _is_only_progress(old: Report, new: Report) -> bool:
     return (
         (old.incarnation, old.generation, old.revision) == (new.incarnation, new.generation, new.revision)
         and (old.holdings, old.custody) == (new.holdings, new.custody)
-        and [(work.version, work.phase) for work in old.work]
-        == [(work.version, work.phase) for work in new.work]
+        and _fetches_in(old) == _fetches_in(new)
     )
+
+
+def _fetches_in(report: Report) -> list[tuple[str, Phase]]:
+    return [(work.version, work.phase) for work in report.work if work.phase is not Phase.VERIFYING]
 
 
 def _supersedes(inventory: Inventory, saved: Inventory | None) -> bool:
