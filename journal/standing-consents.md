@@ -13,12 +13,13 @@ The site that is asked commits a **proposal**, and puts it to each site that it 
 | Step | Why it is safe |
 |---|---|
 | A consent is among the lasting facts before the asker hears of it, and an ended one stays as a record | A restore neither forgets nor revives it, and nor does a late message |
-| Only the asker ends a consent. It tells the outcome once, and a site that still has a consent asks every 2 s | No clock is involved. The asker's catalog alone decides between the ruling and a refusal |
-| A proposal of an earlier generation is void | A backup may have one that was refused since, with consents that were given back |
+| A refusal is recorded as an ended consent, by the site that refuses and in the asker's lasting facts | No old disk of either revives the proposal, since every way of carrying it needs that site's consent to that number |
+| Only the asker, or a site that goes on for it, ends a consent. It tells the outcome once, and a site that still has a consent asks every 2 s | No clock is involved. The asker's catalog alone decides between the ruling and a refusal |
+| A restore drops all proposals. A site resumes a call's from its consent, if it was the asker or the asker has been removed | It keeps the number and asks everybody anew, so a refusal still counts. Several sites may do so at once. A guest never does |
 | A consent counts once the asker knows every site that its giver knows. A later newcomer inherits its inviter's consents | An absent site may let another in |
 | A consent names a site's tenure | A new holder of a name inherits no word |
 | A rule's consent covers the purge, and is asked for only after a look that had that site's tags | The site needs the tag for nothing, and takes it up no more. An operator's purge is asked for by itself, since servers may outlast a retirement |
-| Sites that are present are asked once more before the decision, and the absent sites' lists are read for a change of the rule | A consent may be days old |
+| Sites that are present are asked once more before the decision, and the absent sites' lists are read for a change of the rule, a retirement or damage | A consent may be days old |
 | After a removal, a rule's consent ends only once the site's list at the origin says so, and no purge has been announced. The purger announces, and then reads the lists | The asker may not know of the removal. One of the two sees the other |
 | A call opens its proposal under a key that is derived from its own | A repeat of a refused call opens nothing |
 
@@ -49,7 +50,8 @@ A refusal must never take effect later, so such a call gets 503. At first it had
 - A retirement or a purge waits for an absent site even if that never had the version.
 - A retirement that waits blocks starts in every site that has consented, until the asker hears a refusal. If the asker is away meanwhile, they wait for it, or for its removal.
 - A consent costs its site a write of its list to the origin. So no retirement ends while the origin is down, although it acts at once.
-- A restore or a removal of the asker loses its standing requests.
+- After the asker's removal, each site that has consented asks all the others. Choosing one heir would have needed a vote.
+- A refusal, and a consent to a purge, each cost a commit. A call that is refused or must stand waits up to 2 s for the origin.
 - While a site's controllers are of two releases, it refuses unforced retirements and purges, and applies no rule unless one of 0.9.0 leads.
 
 It saves a write to the origin in front of each first start, and each site's write, listings and commit for every store every 15 s.

@@ -6,7 +6,7 @@ put, and a site that misses an outcome asks for it.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -14,12 +14,13 @@ from msgspec.structs import replace
 
 from weightline.common.waiting import time_left
 from weightline.controller.basics import Basics
-from weightline.policy.sites.consents import awaited, concerned, member_of
+from weightline.etcd.lasting import Lasting
+from weightline.policy.sites.consents import awaited, concerned, has_lost_its_asker, member_of
 from weightline.policy.sites.membership import own_site
 from weightline.policy.sites.quorum import seat_of
 from weightline.records.catalog import STILL_RECOVERING
 from weightline.records.commands import GiveConsent, HearRulings, Tally
-from weightline.records.consents import Proposal
+from weightline.records.consents import Consent, Proposal
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.retention import Retention
 from weightline.records.rulings import MOST_RULINGS, Ruling
@@ -43,6 +44,9 @@ _MOST_NOTICES = 5
 _LONGEST_REFUSAL = 2_000
 """It is committed, and a guest may have written it."""
 
+HearDamage = Callable[[str, set[str]], bool]
+"""Is given a site and the tags that it has found damaged. Says whether the rule was unaware of any."""
+
 
 class Told(NamedTuple):
     bound: dict[str, Assent]
@@ -59,6 +63,7 @@ class _Turn:
     sites: dict[str, Site]
     among: Collection[str]
     rule: Retention | None
+    hear_damage: HearDamage | None
     answers: dict[str, Assent] = field(default_factory=dict)
     failures: dict[str, WeightlineError] = field(default_factory=dict)
 
@@ -80,7 +85,11 @@ class Proposals:
         ]
 
     async def advance(
-        self, names: Iterable[str], among: Collection[str], rule: Retention | None = None
+        self,
+        names: Iterable[str],
+        among: Collection[str],
+        rule: Retention | None = None,
+        hear_damage: HearDamage | None = None,
     ) -> dict[str, WeightlineError]:
         """Puts those versions' proposals to these sites, and returns why some did not answer.
 
@@ -89,7 +98,7 @@ class Proposals:
         proposals = [each for each in map(self._state.proposals.get, names) if each and each.is_open]
         failures: dict[str, WeightlineError] = {}
         for first in range(0, len(proposals), MOST_AT_ONCE):
-            turn = _Turn(dict(self._state.sites), {*among} - failures.keys(), rule)
+            turn = _Turn(dict(self._state.sites), {*among} - failures.keys(), rule, hear_damage)
             await self._take(turn, proposals[first : first + MOST_AT_ONCE])
             failures |= turn.failures
         return failures
@@ -100,6 +109,13 @@ class Proposals:
             some = proposals[first : first + MOST_AT_ONCE]
             await asyncio.gather(*(self._core.submit(Tally(p.name, p.number, refusal=reason)) for p in some))
             await self._release(some)
+
+    async def make_lasting(self, version: str) -> None:
+        """Call it before a caller is told that its request stands, or that a site has refused it."""
+        proposal, me = self._state.proposals.get(version), self._sites.me
+        if proposal and me and (consent := self._state.consents.get(proposal.consent_for(seat_of(me)).name)):
+            self._core.recovery.remember(Lasting(consents={consent.name: consent}))
+            await self._core.recovery.try_to_secure()
 
     async def announce(self, versions: Sequence[str]) -> Told:
         """Tells all sites of these versions' rulings, and sees that the origin has them."""
@@ -145,8 +161,9 @@ class Proposals:
         for site, some in asked.items():
             for proposal in some:
                 sites_of[proposal.name].add(site)
-        is_last = any(awaited(turn.sites, each) <= {*turn.answers, *older} for each in proposals)
-        if turn.rule and is_last and await self._hear_absent(turn, turn.rule, proposals):
+        unrefused = (p for p in proposals if not any(p.name in a.refusals for a in turn.answers.values()))
+        is_last = any(awaited(turn.sites, each) <= {*turn.answers, *older} for each in unrefused)
+        if is_last and await self._hear_absent(turn, proposals):
             return  # The rule chose these without that news, so it has to look again.
         await asyncio.gather(*(self._count(turn, each, sites_of[each.name], older) for each in proposals))
         await self._release(proposals)
@@ -159,31 +176,38 @@ class Proposals:
             missing.update(filter(self._sites.is_reachable, others))
         return missing.intersection(turn.among)
 
-    async def _hear_absent(self, turn: _Turn, rule: Retention, proposals: list[Proposal]) -> bool:
-        """A site may have changed the rule or retired a tag since it consented, and told only the origin.
+    async def _hear_absent(self, turn: _Turn, proposals: list[Proposal]) -> bool:
+        """Reads what only the origin was told. Says whether there was news of the tags of the turn's rule.
 
-        It may also have had its consent back, which this site's old disk does not know.
-        Says whether there was news of the name's tags.
+        A proposal may have ended unknown to this site, if that has an old disk or goes on for another.
         """
-        state, me, has_news = self._state, self._sites.me, False
-        absent = {seat_of(turn.sites[n]) for n in nearest_trusted(self._sites) if n in turn.sites}
-        absent -= {seat_of(turn.sites[n]) for n in turn.sites if n in turn.answers or n in turn.among}
-        if not (absent and me):
+        me, recovery = self._sites.me, self._core.recovery
+        away = (n for n in nearest_trusted(self._sites) if n not in turn.answers and n not in turn.among)
+        absent = {seat_of(turn.sites[n]) for n in away if n in turn.sites and turn.rule}
+        if not me or not (absent or any(p.asker for p in proposals) or not recovery.has_listed_rulings()):
             return False
         present = (each.clusters for n, each in turn.answers.items() if not turn.sites[n].guest)
-        for each in (await self._core.recovery.lists_at_origin(but=set[str]().union(*present))).values():
-            if not (site := own_site(each.sites)) or seat_of(site) not in absent or site.removed:
+        has_news = False
+        for each in (await recovery.lists_at_origin(but=set[str]().union(*present))).values():
+            if not (site := own_site(each.sites)) or site.removed:
                 continue
-            await self._core.survey.record([*filter(None, [each.retention.get(rule.name)])])
             given = ((p, p.consent_for(seat_of(me))) for p in proposals)
-            returned = [p for p, consent in given if consent.merged(each.consents.get(consent.name)).ended]
-            await self.end(returned, f"site {site.name} has had its consent back")
-            theirs = (r for n, r in each.rulings_among(state.sites).items() if n.startswith(f"{rule.name}:"))
-            news = tuple(r for r in theirs if r.merged(own := state.rulings.get(r.name)) != own)
-            for first in range(0, len(news), MOST_RULINGS):
-                await self._core.submit(HearRulings(news[first : first + MOST_RULINGS]))
-                has_news = True
+            ended = [p for p, consent in given if consent.merged(each.consents.get(consent.name)) != consent]
+            await self.end(ended, f"site {site.name} knows the request to have ended")
+            if turn.rule and seat_of(site) in absent:
+                has_news |= await self._hear_of_tags(turn, turn.rule, site, each)
         return has_news
+
+    async def _hear_of_tags(self, turn: _Turn, rule: Retention, site: Site, facts: Lasting) -> bool:
+        """Since it consented, a site may have changed the rule, retired a tag, or found one damaged."""
+        state, prefix = self._state, f"{rule.name}:"
+        await self._core.survey.record([*filter(None, [facts.retention.get(rule.name)])])
+        theirs = (r for name, r in facts.rulings_among(state.sites).items() if name.startswith(prefix))
+        news = tuple(r for r in theirs if r.merged(own := state.rulings.get(r.name)) != own)
+        for first in range(0, len(news), MOST_RULINGS):
+            await self._core.submit(HearRulings(news[first : first + MOST_RULINGS]))
+        damaged = {name for name, each in facts.findings.items() if each.hashes and name.startswith(prefix)}
+        return bool((turn.hear_damage and turn.hear_damage(site.name, damaged)) or news)
 
     async def _count(self, turn: _Turn, proposal: Proposal, asked: set[str], older: set[str]) -> None:
         name, motion = proposal.name, self._sites.home.rng.randbytes(12).hex()
@@ -249,7 +273,7 @@ class Proposals:
         me, ended = self._sites.me, defaultdict[str, list[Proposal]](list)
         for each in proposals:
             now = self._state.proposals.get(each.name)
-            if now and now.number == each.number and now.refusal and not each.purge:
+            if now and now.number == each.number and now.refusal and not (each.purge and each.rule):
                 for site in concerned(self._state.sites, each):
                     ended[site.name].append(each)
         if me:
@@ -279,18 +303,27 @@ class Proposals:
         await core.barrier()
         if core.catalog.recovering or me is None:  # It may have carried one that it has yet to recall.
             raise WeightlineError.of(STILL_RECOVERING)
-        consents = [each for each in inquiry.consents if each.asker == seat_of(me)]
+        own = [each for each in inquiry.consents if each.asker == seat_of(me)]
 
-        def standing() -> dict[str, Proposal]:
-            found = ((each, state.proposals.get(each.version)) for each in consents)
-            return {p.name: p for each, p in found if p and p.is_open and p.number == each.number}
+        def proposal_of(consent: Consent) -> Proposal | None:
+            found = state.proposals.get(consent.version)
+            return found if found and found.is_open and found.number == consent.number else None
+
+        def is_over(consent: Consent) -> bool:
+            """This site goes on with any call to which its own consent stands."""
+            will_resume = not consent.by_rule and state.consents.get(consent.name) == consent
+            return not (will_resume or proposal_of(consent))
 
         if inquiry.wants_back:
-            of_rules = (p for p in standing().values() if p.rule and not p.purge)
+            of_rules = (p for p in map(proposal_of, own) if p and p.rule and not p.purge)
             wanted = [p for p in of_rules if not sender.guest or sender.name in p.guests]
             reason = Reason(Code.CONFLICT, f"site {sender.name} is about to use it", "version_in_use")
             await asyncio.gather(*(core.submit(Tally(p.name, p.number, refusal=reason)) for p in wanted))
-        known = (state.rulings.get(each.version) for each in consents)
-        rulings = self._for(sender, (each for each in known if each and each.binding))
-        kept = {*standing(), *(each.name for each in rulings)}
-        return HearRulings(rulings, consents=tuple(c.as_ended() for c in consents if c.version not in kept))
+        consents = own + [each for each in inquiry.consents if has_lost_its_asker(state.sites, each)]
+        known = ((each, state.rulings.get(each.version)) for each in consents)
+        rulings = self._for(
+            sender, (ruling for each, ruling in known if ruling and each.is_settled_by(ruling))
+        )
+        settled = {each.name for each in rulings}
+        ended = (each.as_ended() for each in consents if each.version not in settled and is_over(each))
+        return HearRulings(rulings, consents=tuple(ended))

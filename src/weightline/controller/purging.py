@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import AbstractAsyncContextManager, nullcontext
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -21,7 +21,7 @@ from weightline.origin.roll import Roll
 from weightline.origin.tasks import in_parallel
 from weightline.policy.needs import refuse_new_purge
 from weightline.policy.scheduler.versions import require_retired
-from weightline.policy.sites.consents import awaited, member_of
+from weightline.policy.sites.consents import awaited, consents_to, member_of
 from weightline.policy.sites.places import unknown_version
 from weightline.records.commands import LetStand, NoteCleared, Propose, PurgeVersion, RetireVersion
 from weightline.records.deltas import all_stored
@@ -137,6 +137,9 @@ async def _propose(core: Purger, name: str, purging: bool, key: str | None, fina
             return True
         if proposal and proposal.is_open and proposal.purge == purging and (purging or not proposal.rule):
             return False
+        is_resumed = any(each.purge == purging and not each.by_rule for each in consents_to(state, name))
+        if not (proposal and proposal.refusal) and (is_resumed or not core.names.are_shared):
+            return False  # This site has just been restored or removed.
         why = proposal.refusal.message if proposal and proposal.refusal else "a site has refused"
         raise WeightlineError(Code.CONFLICT, f"{name} was not {done}: {why}", "version_in_use")
 
@@ -145,10 +148,12 @@ async def _propose(core: Purger, name: str, purging: bool, key: str | None, fina
         require_format(core.catalog.format, CONSENTS_LEVEL, "the consent of other sites")
         await core.submit(Propose(name, purging), key and f"{key}/propose", unless_used=key)
         failures = await core.proposals.advance([name], core.sites.others())
+        await core.proposals.make_lasting(name)
         is_ruled()
     await core.submit(LetStand(name, purging), key)
     if not is_ruled():
-        sites = awaited(state.sites, state.proposals[name]) or set(core.sites.others())
+        proposal = state.proposals.get(name)
+        sites = (proposal and awaited(state.sites, proposal)) or set(core.sites.others() or state.sites)
         why = next((f" ({failures[site]})" for site in sorted(sites) if site in failures), "")
         message = (
             f"{name} is not {done} yet, for lack of the consent of {listed(sites)}{why}. The request stands, "
@@ -162,7 +167,7 @@ async def _propose(core: Purger, name: str, purging: bool, key: str | None, fina
 
 async def keep_asking(core: Purger) -> None:
     """Finishes the calls that had to wait for a site. A rule of `retain` sees to its own proposals."""
-    state = core.catalog.state
+    state, clear_at = core.catalog.state, 0.0
     while True:
         await asyncio.sleep(ASK_EVERY_S)
         due = [
@@ -173,13 +178,19 @@ async def keep_asking(core: Purger) -> None:
         if not (due and core.sites.home.leads and core.names.are_shared) or core.catalog.recovering:
             continue
         try:
-            await core.proposals.advance(due, core.proposals.present())
-            if carried := [
-                name for name in due if name in state.proposals and state.proposals[name].is_carried
-            ]:
-                await clear(core, carried)
+            # One that is resumed may be of a version that this site lacks, or that its machines serve.
+            await core.await_fleet()
+            with suppress(WeightlineError):
+                await core.names.make_known(due)
+            await core.proposals.advance(filter(state.versions.__contains__, due), core.proposals.present())
             if retired := [name for name in due if name not in state.proposals and name in state.rulings]:
-                await core.proposals.announce([name for name in retired if name not in carried])
+                await core.proposals.announce(retired)
+            carried = [name for name in due if name in state.proposals and state.proposals[name].is_carried]
+            if carried and core.monotonic() >= clear_at:
+                await clear(core, carried)
+        except UnheardError as error:
+            log.warning("%s", error)
+            clear_at = core.monotonic() + RETRY_S
         except Exception as error:  # Nothing that the origin answers may stop the controller.
             log.warning("cannot finish a retirement or a purge yet: %s", error)
             await asyncio.sleep(RETRY_S)

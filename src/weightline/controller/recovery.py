@@ -181,9 +181,9 @@ class Recovery:
 
     def catalog_changed(self, transitions: list[Transition]) -> None:
         catalog = self._catalog
-        # A restore ends this site's own proposals, so a retirement need not wait for a record of those.
+        # A call notes its own consent once it must stand, so a quick retirement waits for no record of it.
         own = seat_of(me) if (me := self._sites.me) else None
-        records = (new for _, new in transitions if not (type(new) is Consent and new.asker == own))
+        records = (r for _, r in transitions if not (type(r) is Consent and r.asker == own and not r.ended))
         facts = lasting.facts_in(catalog.cluster, records)
         seen = catalog.generation, catalog.revision
         # What vanishes as a new generation is loaded was lost, and not detached.

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -66,6 +67,14 @@ class _Heard:
     news: list[Upheaval] = field(default_factory=list)
     accounts: dict[str, Account] = field(default_factory=dict)
     """Those that were given since the rule has been unaware of just that news."""
+
+    def note_damage(self, site: str, names: set[str]) -> bool:
+        """It counts until that site is next asked. Says whether any of these had seemed sound."""
+        tags = [tag for some in self.tags.values() for tag in some]
+        news = names.intersection(t.name for t in tags).difference(t.name for t in tags if t.damaged)
+        found = (Tag(name, None, False, False, math.inf, damaged=True) for name in sorted(news))
+        self.tags[site] = [*self.tags.get(site, ()), *found]
+        return bool(news)
 
 
 class _Look(NamedTuple):
@@ -177,7 +186,10 @@ class Retainer:
         """Purges those to which all sites have consented, but for their files. Gives any problem."""
         problems = await in_parallel(lambda name: self._withdraw(name, rule), names, MOST_AT_ONCE)
         standing = {each.name for each in self._proposals_of(rule)}
-        await self._core.proposals.advance(filter(standing.__contains__, names), among, rule)
+        heard = self._heard.get(rule.name) or _Heard()
+        await self._core.proposals.advance(
+            filter(standing.__contains__, names), among, rule, heard.note_damage
+        )
         refused = (p for p in map(self._state.proposals.get, names) if p and p.refusal and p.name in standing)
         problems += [
             f"{each.name} was not retired: {each.refusal.message}" for each in refused if each.refusal

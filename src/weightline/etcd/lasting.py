@@ -171,7 +171,7 @@ class Lasting(Data):
     import_round: int = 0
     """The last round of usage markers under release 0.9.0."""
     consents: dict[str, Consent] = {}
-    """The standing ones, until their versions have binding rulings."""
+    """The standing and the ended ones, until their versions have the rulings that were asked for."""
     neighbours: dict[str, int] = {}
     """The clusters that the stores have named, each with a serial that it has reached: see origin/roll.py."""
     neighbours_facts: frozenset[tuple[str, str, str]] = frozenset()
@@ -258,7 +258,7 @@ class Lasting(Data):
             consents={
                 name: each
                 for name, each in _joined(self.consents, newer.consents).items()
-                if not (each.version in rulings and rulings[each.version].binding)
+                if not each.is_settled_by(rulings.get(each.version))
             },
             retention=_joined(self.retention, newer.retention),
             teams=_joined(self.teams, newer.teams),

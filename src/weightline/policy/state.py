@@ -239,9 +239,9 @@ class CatalogState:
         return merged if fact != known and (merged := fact.merged(known)) != known else None
 
     def new_consent(self, consent: Consent) -> Consent | None:
-        """The same for a consent. A binding ruling replaces them all."""
+        """The same for a consent. The ruling that it was for replaces it."""
         known, ruling = self.consents.get(consent.name), self.rulings.get(consent.version)
-        return None if consent.merged(known) == known or (ruling and ruling.binding) else consent
+        return None if consent.merged(known) == known or consent.is_settled_by(ruling) else consent
 
     def holdable(self, name: str) -> Version | None:
         """The record of a version, of a part of one, of a `Share` of several parts, or of their deltas."""

@@ -5,13 +5,14 @@ from msgspec.structs import replace
 from weightline.records.base import Data, Stamp
 from weightline.records.reasons import Reason
 from weightline.records.retention import Retention
+from weightline.records.rulings import Ruling
 
 
 class Consent(Data, tag="consent"):
     """This site has agreed to let a version go, so it takes that up no more.
 
-    It stands until its asker says how the proposal has ended. Then it stays as `ended`, so that neither a
-    restore nor a late message brings it back, unless the version is retired.
+    It stands until it hears how the proposal has ended. Then it stays as `ended`, as a refusal does, so that
+    no restore, old disk or late message brings the proposal back. The ruling that was asked for replaces it.
     """
 
     name: str
@@ -24,6 +25,11 @@ class Consent(Data, tag="consent"):
     """That of the proposal."""
     guests: tuple[str, ...] = ()
     ended: bool = False
+    purge: bool = False
+    """It is to the purge of a retired version."""
+
+    def is_settled_by(self, ruling: Ruling | None) -> bool:
+        return ruling is not None and (ruling.purged if self.purge else ruling.binding)
 
     def merged(self, other: "Consent | None") -> "Consent":
         return other if other and (other.number, other.ended) > (self.number, self.ended) else self
@@ -51,10 +57,17 @@ class Proposal(Data, tag="proposal"):
     """The version is purged, and its files have yet to be deleted."""
     refusal: Reason | None = None
     """It has ended for this reason."""
+    asker: str = ""
+    """The seat that first asked, if this one goes on from a consent after that was restored or removed."""
+    generation: int = 0
+    """Of the catalog in which `agreed` was collected."""
 
     @property
     def is_open(self) -> bool:
         return not (self.is_carried or self.refusal)
 
-    def consent_for(self, asker: str) -> Consent:
-        return Consent(f"{self.name}@{asker}", self.name, bool(self.rule), asker, self.number, self.guests)
+    def consent_for(self, seat: str) -> Consent:
+        """`seat` is that of the site which has this proposal."""
+        asker = self.asker or seat
+        name = f"{self.name}@{asker}{'/purge' * self.purge}"
+        return Consent(name, self.name, bool(self.rule), asker, self.number, self.guests, purge=self.purge)

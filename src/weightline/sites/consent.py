@@ -1,7 +1,8 @@
 """This site's word on other sites' proposals to retire or purge a version.
 
 A consent is committed, and is among the lasting facts, before its asker hears of it. It then binds this site
-until the asker says how the proposal has ended. journal/standing-consents.md has the argument.
+until it hears how the proposal has ended. A refusal is committed too, and is final.
+journal/standing-consents.md has the argument.
 """
 
 import asyncio
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 
 from weightline.origin.tasks import in_parallel
 from weightline.policy.needs import refuse_new_purge
-from weightline.policy.sites.consents import asker_of, consents_to, is_orphaned
+from weightline.policy.sites.consents import asker_of, consents_to, has_lost_its_asker, is_orphaned
 from weightline.policy.sites.quorum import seat_of
 from weightline.records.base import Data
 from weightline.records.catalog import STILL_RECOVERING
@@ -27,6 +28,7 @@ from weightline.records.rulings import MOST_RULINGS, Ruling
 from weightline.records.sites import Site
 from weightline.sites.calls import Call
 from weightline.sites.fleet import Sites
+from weightline.sites.peers import nearest_trusted
 
 ANSWER_S = 4.0
 BRIEF_S = 1.5
@@ -116,7 +118,7 @@ class Consents:
 
     async def ask_back(self, versions: Iterable[str]) -> None:
         """Call it before a use. It costs nothing unless this site has given one of them up."""
-        await self._inquire(self._standing(versions), wants_back=True)
+        await self._inquire((each for each in self._standing(versions) if not each.purge), wants_back=True)
 
     def _standing(self, versions: Iterable[str]) -> list[Consent]:
         return [each for name in versions for each in consents_to(self._state, name) if each.asker]
@@ -124,7 +126,12 @@ class Consents:
     async def _inquire(self, consents: Iterable[Consent], wants_back: bool = False) -> None:
         by_asker = defaultdict[str, list[Consent]](list)
         for each in consents:
-            by_asker[asker_of(each)].append(each)
+            if not has_lost_its_asker(self._state.sites, each):
+                by_asker[asker_of(each)].append(each)
+            elif self._sites.me and self._sites.me.guest and not each.by_rule:
+                # A trusted site has taken the proposal up itself.
+                for site in nearest_trusted(self._sites)[:1]:
+                    by_asker[site].append(each)
 
         async def ask(site: str) -> None:
             for first in range(0, len(by_asker[site]), MOST_RULINGS):
@@ -163,6 +170,7 @@ class Consents:
             except WeightlineError as error:
                 if not is_refusal(error):
                     raise
+                await self._home.submit(HearRulings((), consents=(consent.as_ended(),)))
                 refusals[proposal.name] = error.reason
 
         if asking.rulings:

@@ -31,11 +31,11 @@ def story(told: Story) -> Story:
     return told
 
 
-def tell(name: str) -> None:
+def tell(name: str, stories: dict[str, Story] = STORIES) -> None:
     class World(Absences):
         async def run(self) -> None:
             await self.open()
-            await STORIES[name](self)
+            await stories[name](self)
             self._check_catalogs()
 
     with tempfile.TemporaryDirectory(prefix="weightline-story-") as folder:

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from weightline.policy.needs import refuse_new_purge
 from weightline.policy.scheduler import retention, versions
 from weightline.policy.scheduler.cache import SchedulerCache
-from weightline.policy.sites.consents import awaited
+from weightline.policy.sites.consents import awaited, has_lost_its_asker, is_orphaned
 from weightline.policy.sites.quorum import seat_of
 from weightline.records.catalog import Deletion
 from weightline.records.commands import GiveConsent, Propose, PurgeVersion, RetireVersion, Tally
@@ -19,12 +19,11 @@ REFUSAL_KEPT_S = 600.0
 
 
 def give_consent(cache: SchedulerCache, command: GiveConsent) -> None:
-    """A consent to a purge needs no record, since nothing can begin to use a retired version."""
     name = command.version
     if command.rule:
         retention.refuse_if_spared(cache, name, command.rule)
     (versions.refuse_to_purge if command.purge else versions.refuse_to_retire)(cache, name)
-    if not command.purge:
+    if command.standing or not command.purge:
         consent = command.standing or Consent(command.motion, name, bool(command.rule))
         if consent.merged(cache.state.consents.get(consent.name)) != consent:
             raise WeightlineError(Code.CONFLICT, f"that proposal for {name} has ended", "version_in_use")
@@ -32,8 +31,14 @@ def give_consent(cache: SchedulerCache, command: GiveConsent) -> None:
 
 
 def record_consent(cache: SchedulerCache, consent: Consent) -> None:
-    if news := cache.state.new_consent(consent):
-        cache.write(news)
+    """A rule's purge needs no record, since the rule asks until it is done."""
+    if (consent.purge and consent.by_rule) or not cache.state.new_consent(consent):
+        return
+    cache.write(consent)
+    proposal = cache.state.proposals.get(consent.version)
+    own = proposal.consent_for(seat_of(cache.site)) if proposal and proposal.is_open and cache.site else None
+    if proposal and own and own.name == consent.name and own.merged(consent) != own:
+        _end(cache, proposal, Reason(Code.CONFLICT, "a site has refused", "version_in_use"))
 
 
 def propose(cache: SchedulerCache, command: Propose) -> None:
@@ -50,7 +55,11 @@ def propose(cache: SchedulerCache, command: Propose) -> None:
             return cache.write(replace(known, at=cache.now))
         if rule and (known.purge or not known.rule):
             return None
-    new = replace(new, number=cache.stamp())
+    # An old disk's stamps may be below the number of a proposal that the sites know to have ended.
+    last, number = state.consents.get(new.consent_for(seat_of(own)).name), cache.stamp()
+    if last and last.number >= number:
+        number = (*last.number[:-1], last.number[-1] + 1)
+    new = replace(new, number=number, generation=cache.generation)
     if command.purge:
         refuse_new_purge(state, version.name)
     consent = new.consent_for(seat_of(own))
@@ -84,11 +93,31 @@ def sweep(cache: SchedulerCache) -> None:
     for each in list(cache.state.proposals.values()):
         if _is_void(cache, each) or (each.refusal and abs(cache.now - each.at) > REFUSAL_KEPT_S):
             cache.write(Deletion(Proposal, each.name))
+    for consents in cache.state.consents_by_version.values():
+        for consent in consents.values():
+            _resume(cache, consent)
+
+
+def _resume(cache: SchedulerCache, consent: Consent) -> None:
+    """Goes on with a call whose proposal a restore has lost, or a removal has taken away.
+
+    It asks all sites anew, but under the old number, so one that has ever refused does so again.
+    """
+    name, sites = consent.version, cache.state.sites
+    if not (cache.site and consent.asker) or consent.by_rule or cache.is_guest or is_orphaned(sites, consent):
+        return
+    known = cache.state.proposals.get(name)
+    is_due = consent.asker == seat_of(cache.site) or has_lost_its_asker(sites, consent)
+    if is_due and (known is None or known.refusal):
+        proposal = Proposal(name, consent.number, cache.now, consent.guests, consent.purge)
+        cache.write(replace(proposal, asker=consent.asker, generation=cache.generation))
 
 
 def _carry(cache: SchedulerCache, proposal: Proposal) -> None:
     name, rule = proposal.name, proposal.rule
     all_stand = not awaited(cache.state.sites, proposal)
+    if proposal.asker and proposal.purge:
+        refuse_new_purge(cache.state, name)
     if not proposal.purge:
         if rule and (present := cache.state.retention.get(rule.name)):
             rule = replace(rule, upheavals=present.upheavals)
@@ -106,10 +135,10 @@ def _carry(cache: SchedulerCache, proposal: Proposal) -> None:
 
 def _end(cache: SchedulerCache, proposal: Proposal, refusal: Reason) -> None:
     cache.write(replace(proposal, agreed=frozenset(), at=cache.now, refusal=refusal))
-    if cache.site and not proposal.purge:
+    if cache.site:
         record_consent(cache, proposal.consent_for(seat_of(cache.site)).as_ended())
 
 
 def _is_void(cache: SchedulerCache, proposal: Proposal) -> bool:
     """One that a restore has brought back may have been refused since, and its consents given back."""
-    return proposal.number[0] != cache.generation or not cache.site or cache.site.removed
+    return proposal.generation != cache.generation or not cache.site or cache.site.removed

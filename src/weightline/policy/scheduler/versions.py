@@ -182,8 +182,8 @@ def rule(cache: SchedulerCache, ruling: Ruling) -> None:
     if (merged := ruling.merged(known)) == known:
         return
     cache.write(merged)
-    if merged.binding:
-        for consent in [each for each in cache.state.consents.values() if each.version == ruling.name]:
+    for consent in [each for each in cache.state.consents.values() if each.version == ruling.name]:
+        if consent.is_settled_by(merged):
             cache.write(Deletion(Consent, consent.name))
     proposal = cache.state.proposals.get(ruling.name)
     is_met = merged.purged if proposal and (proposal.purge or proposal.rule) else merged.binding
@@ -242,7 +242,7 @@ def refuse_under_consent(cache: SchedulerCache, spec: StartSpec) -> None:
         if is_unmarked(cache.state, name) and not cache.retirement(spec):
             message = f"this site must reach a store to end its upgrade before it uses {name}; retry"
             raise WeightlineError(Code.OVERLOADED, message, "import_failed")
-        for consent in consents_to(cache.state, name):
+        for consent in (each for each in consents_to(cache.state, name) if not each.purge):
             asker = f"site {asker_of(consent)}" if consent.asker else "another site"
             message = f"{asker} has asked to retire {name}, and that stands unless some site needs it"
             raise WeightlineError(Code.OVERLOADED, message, "being_retired")

@@ -24,7 +24,7 @@ def awaited(sites: Mapping[str, Site], proposal: Proposal) -> set[str]:
 
 
 def consents_to(state: CatalogState, version: str) -> list[Consent]:
-    """Those that bind this site."""
+    """Those that stand."""
     return list(state.consents_by_version.get(version, {}).values())
 
 
@@ -32,13 +32,17 @@ def asker_of(consent: Consent) -> str:
     return consent.asker.split("/")[1]
 
 
+def has_lost_its_asker(sites: Mapping[str, Site], consent: Consent) -> bool:
+    _, name, tenure = consent.asker.split("/")
+    return name in sites and (sites[name].tenure, sites[name].removed) > (int(tenure), False)
+
+
 def is_orphaned(sites: Mapping[str, Site], consent: Consent) -> bool:
-    """Whether this site and the asker are no longer in one fleet, so that no outcome will be heard."""
-    fleet, name, tenure = consent.asker.split("/")
-    own, asker = own_site(sites), sites.get(name)
-    if own is None or own.removed or own.fleet != fleet:
+    """Whether this site will hear no outcome. The fleet goes on with a call that a removed site took."""
+    own = own_site(sites)
+    if own is None or own.removed or own.fleet != consent.asker.split("/")[0]:
         return True
-    return asker is not None and (asker.tenure, asker.removed) > (int(tenure), False)
+    return consent.by_rule and has_lost_its_asker(sites, consent)
 
 
 def inherited_by(state: CatalogState, newcomer: Site) -> tuple[Consent, ...]:
