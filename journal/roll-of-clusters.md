@@ -5,7 +5,7 @@ origin has no such notes, so three tests lost a separate cluster's version. A st
 
 | Option | Why not |
 |---|---|
-| Ask the other clusters | Separate clusters share only the stores, and one that is merely down would stop every purge |
+| Ask the other clusters | Separate clusters share only the stores, and one that is merely down would stop every purge. It was [added later](asking-the-neighbours.md), with a bound on that |
 | Copy the notes to the mirrors, and read all stores | It misses a cluster with no mirror, a mirror that is away, and the last saves before a promotion |
 | Begin a new era in the store when one finds one's own records gone | It misses a rollback that takes only a neighbour's records, and each of 100 sites may begin one |
 | An inventory of each cluster's files | Each save would rewrite megabytes, and an old inventory looks like a new one |
@@ -30,5 +30,4 @@ unheard until it is upgraded, since it writes its list again at once but its not
 - A purge lists the clusters of each store twice.
 - Beside a separate cluster that is no site, a purge lists all holds, as it does [while the index is incomplete](indexes-at-the-origin.md).
 
-**What is left.** A rollback goes unnoticed if it takes only a save whose seal no mirror has and no other cluster has seen, and the saver then stays down.
-A purge by release 0.9.0 knows nothing of seals.
+**What is left.** A purge by release 0.9.0 knows nothing of seals.

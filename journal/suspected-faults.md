@@ -4,12 +4,8 @@ Independent tests, each by a model, read these in the code after 0.9.0. None has
 
 ## Consents and stores
 
-- An operator's `retire` of the newest tag and a rule's request for the older one can wait for the same site, and may then both be carried.
 - If no majority of sites is present at a purge's last consent, `SharedFiles.uses_of` spares every file, and the purge still counts as cleared.
-- A site of 0.9.0 may not wait for upgraded sites' records before it purges in a promoted mirror, since those take no seat in the mirror's record.
-- `Election._result` reads the bid and the promotion from different places, so a voter may withdraw without hearing of the promotion.
 - A repeated `purge` beside an absent site opens a new proposal for a version that is purged, and so a false notice.
-- One unheard cluster slows every standing request, since `keep_asking` then sleeps for 10 s.
 - The origin opens a folder as soon as `objects/` exists, even while it is being copied back from a backup.
 - A forgotten machine may read a new mirror or a refilled origin until revocations are next compared.
 
@@ -22,7 +18,7 @@ Independent tests, each by a model, read these in the code after 0.9.0. None has
 - `accept-loss` and `restore` turn a drain that `leave` announced into a lasting cordon. Removing or forgetting a machine drops its cordons of single GPUs.
 - An uncordon is acknowledged before the origin has it, and a failed `lasting.remember` waits for the next change.
 - A TLS proxy that hangs is never replaced.
-- The folders that `init` and `catalog replace` make are not synced, and `replace` drops a `wan_bytes_per_s` that was set after `init`.
+- The folder that `catalog replace` makes is not synced, and it drops a `wan_bytes_per_s` that was set after `init`.
 - Repeating `trust` after `sign` lets `drop` pass while nodes have certificates of the old authority.
 
 ## Machines

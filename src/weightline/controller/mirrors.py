@@ -157,7 +157,7 @@ class Mirrors:
             return recalled
         if is_new:
             await core.recovery.vouch_for_list()
-        await core.submit(RecordStores((mirror,)), key)
+        await self._record(mirror, key)
         # Its settings must be open to change while the origin is gone, and a restore may undo them.
         await (core.recovery.secure() if is_new else core.recovery.try_to_secure())
         return mirror
@@ -193,9 +193,13 @@ class Mirrors:
         await self._hear_other_sites()
         if name not in self._known or self._known[name].epoch:
             raise self.unknown(name)
-        await self._core.submit(RecordStores((removed := replace(self._known[name], removed=True),)), key)
+        await self._record(removed := replace(self._known[name], removed=True), key)
         await self._core.recovery.secure()
         return removed
+
+    async def _record(self, mirror: Mirror, key: str | None) -> None:
+        """A retry must make the same command, so it has no seats. The catalog keeps those."""
+        await self._core.submit(RecordStores((replace(mirror, seats={}),)), key)
 
     def _record_for(self, name: str, body: MirrorBody) -> Mirror:
         check_name("mirror", name)

@@ -5,6 +5,7 @@ from contextlib import closing
 from functools import partial
 
 from weightline.controller.basics import Basics
+from weightline.controller.questioning import ASKED, answer
 from weightline.controller.roll_call import call_roll, note_attendance
 from weightline.controller.sealing import Sealer
 from weightline.etcd.lasting import Lasting
@@ -31,9 +32,12 @@ async def keep_telling_neighbours(core: Basics) -> None:
         roll = Roll(await neighbours.read(store.bucket, catalog.cluster))
         if store is core.origin:
             await _tell_origin(core, roll)
+        if roll.facts[ASKED]:
+            await core.barrier()
         if catalog.loaded and not catalog.recovering:
             at_origin = sealers[core.origin].seal if core.origin in sealers else None
             await sealers.setdefault(store, Sealer(core, store)).tend(roll, at_origin)
+            await answer(store.bucket, catalog.cluster, roll)
 
     async def call() -> None:
         await note_attendance(core, await call_roll(core))

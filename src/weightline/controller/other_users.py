@@ -8,11 +8,11 @@ from typing import NamedTuple
 from weightline.controller.basics import Basics
 from weightline.controller.other_fleets import other_fleets
 from weightline.controller.recovery import savers_of
-from weightline.controller.roll_call import Attendance, call_roll, outsiders
+from weightline.controller.roll_call import Attendance, call_roll, outsiders, silent_among
 from weightline.etcd.lasting import Lasting
 from weightline.origin import layout, neighbours
 from weightline.origin.listing import exists
-from weightline.origin.roll import Roll, read_roll, versions_noted_by
+from weightline.origin.roll import Role, Roll, read_roll, versions_noted_by
 from weightline.origin.store import Origin
 from weightline.origin.tasks import in_parallel
 from weightline.origin.uses import Beside
@@ -78,7 +78,7 @@ async def other_users(
         for fleet in (each for each in fleets if each.is_former or not force):
             has_it = await fleet.has(version, bool(versions[version].site))
             users.update(cluster for cluster in fleet.lists if has_it or cluster in noted)
-        unheard = () if force else called.in_doubt_of(versions[version].at) - heard
+        unheard = () if force else called.in_doubt_of(versions[version]) - heard
         return Users(tuple(sorted(users.union(() if force else noted))), tuple(sorted(unheard)))
 
     return dict(zip(versions, await in_parallel(users_beside, versions), strict=True))
@@ -98,9 +98,10 @@ async def prepare_clearing(core: Basics, mirror: Origin, claim: layout.Claim, fo
             each for each in roll.named if called.roll.speaks_for(each, roll.serial_of(each))
         )
         noteless = roll.named - roll.seals.keys() - roll.listed
-        called = called._replace(
-            roll=roll, unheard={e: at for e, at in called.unheard.items() if e in noteless}
-        )
+        settled = {e for e in apart - answered if e in roll.seals and roll.seals[e].role == Role.ORIGIN}
+        silent = {} if force else await silent_among(core, mirror, roll, settled)
+        unheard = {each: at for each, at in called.unheard.items() if each in noteless}
+        called = called._replace(roll=roll, unheard=unheard, silent=silent)
 
         async def refuse_if_used() -> None:
             versions = {name: Claimant(claim.cluster, claim.site, claim.at)}

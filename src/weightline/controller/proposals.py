@@ -45,7 +45,7 @@ _LONGEST_REFUSAL = 2_000
 """It is committed, and a guest may have written it."""
 
 HearDamage = Callable[[str, set[str]], bool]
-"""Is given a site and the tags that it has found damaged. Says whether the rule was unaware of any."""
+"""Is given a site and the tags that it has found damaged or wants retired. Says whether any is news."""
 
 
 class Told(NamedTuple):
@@ -199,14 +199,15 @@ class Proposals:
         return has_news
 
     async def _hear_of_tags(self, turn: _Turn, rule: Retention, site: Site, facts: Lasting) -> bool:
-        """Since it consented, a site may have changed the rule, retired a tag, or found one damaged."""
+        """Since it consented, a site may have changed the rule, or found a tag damaged or wanted it gone."""
         state, prefix = self._state, f"{rule.name}:"
         await self._core.survey.record([*filter(None, [facts.retention.get(rule.name)])])
         theirs = (r for name, r in facts.rulings_among(state.sites).items() if name.startswith(prefix))
         news = tuple(r for r in theirs if r.merged(own := state.rulings.get(r.name)) != own)
         for first in range(0, len(news), MOST_RULINGS):
             await self._core.submit(HearRulings(news[first : first + MOST_RULINGS]))
-        damaged = {name for name, each in facts.findings.items() if each.hashes and name.startswith(prefix)}
+        damaged = {name for name, each in facts.findings.items() if each.hashes}
+        damaged.update(each.version for each in facts.consents.values() if not (each.by_rule or each.ended))
         return bool((turn.hear_damage and turn.hear_damage(site.name, damaged)) or news)
 
     async def _count(self, turn: _Turn, proposal: Proposal, asked: set[str], older: set[str]) -> None:

@@ -15,7 +15,8 @@ from weightline.controller.mirrors import Mirrors
 from weightline.controller.other_users import Consenting, Users, other_users, outsiders_versions
 from weightline.controller.promotion import Promotion
 from weightline.controller.proposals import MOST_AT_ONCE, Proposals
-from weightline.controller.roll_call import call_roll
+from weightline.controller.questioning import Silent, give_up_on_silent
+from weightline.controller.roll_call import call_roll, outsiders, silent_among
 from weightline.controller.sessions.shared_files import SharedFiles
 from weightline.origin.roll import Roll
 from weightline.origin.tasks import in_parallel
@@ -49,9 +50,9 @@ class UnheardError(WeightlineError):
     def __init__(self, users: Mapping[str, Users]) -> None:
         self.versions, clusters = users.keys(), sorted({each for u in users.values() for each in u.unheard})
         message = (
-            f"{min(users)} is purged, but its files stay, since the origin was replaced or has lost records, "
-            f"and lacks those of cluster {', '.join(clusters)}; purge again once that has written them, "
-            "which release 0.9.0 does only after its upgrade, or add --force if it is gone for good"
+            f"{min(users)} is purged, but its files stay, since cluster {', '.join(clusters)} has yet to "
+            "confirm that the origin has all of its records; purge again once that cluster is running "
+            "a release after 0.9.0, or add --force if it is gone for good"
         )
         super().__init__(Code.ORIGIN_UNAVAILABLE, message, "cluster_unheard")
 
@@ -269,15 +270,22 @@ async def delete_files(
     """
     manifests, origin = {each.version: each for each in (manifest, *more)}, core.origin
 
-    async def look(names: Iterable[str]) -> tuple[dict[str, Users], Roll]:
-        called, claimants = await call_roll(core), {name: _saved(core, name).claimant for name in names}
+    async def look(names: Iterable[str], silent: Silent) -> tuple[dict[str, Users], Roll]:
+        called = (await call_roll(core))._replace(silent=silent)
+        claimants = {name: _saved(core, name).claimant for name in names}
         return await other_users(core, origin, called, claimants, force, consenting), called.roll
 
     await core.recovery.secure()
-    users, freed = (await look(manifests))[0], 0
+    (users, roll), freed, silent = await look(manifests, {}), 0, Silent()
+    apart = outsiders(core, roll, roll.seals, core.recovery.saver_ids() | consenting.clusters)
+    if force:
+        await give_up_on_silent(core, origin.bucket, roll)
+    elif apart and (free := [name for name in users if not users[name].keep_it]):
+        silent = await silent_among(core, origin, roll, apart)
+        users |= (await look(free, silent))[0]
     if free := [name for name in users if not users[name].keep_it]:
         await in_parallel(origin.announce_purge, free)
-        latest, roll = await look(free)
+        latest, roll = await look(free, silent)
         users |= latest
         if doomed := [manifests[name] for name in free if not users[name].keep_it]:
             spared = [*others, *(manifests[name] for name in users if users[name].keep_it)]

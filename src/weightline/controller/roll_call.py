@@ -5,6 +5,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from weightline.controller.basics import Basics
+from weightline.controller.questioning import Silent, question
 from weightline.etcd.lasting import Lasting
 from weightline.origin import layout
 from weightline.origin.every_store import ask_each
@@ -13,7 +14,9 @@ from weightline.origin.roll import MISSED, Role, Roll, read_roll
 from weightline.origin.store import Origin
 from weightline.origin.stores import ANSWER_S
 from weightline.origin.tasks import in_parallel
+from weightline.policy.sites.places import is_guest
 from weightline.records.sites import Site
+from weightline.records.versions import Claimant
 
 CLOCKS_APART_S = 3600.0
 
@@ -25,10 +28,21 @@ class Attendance(NamedTuple):
     serials: dict[str, int]
     """Of every other cluster that any store names, or has named."""
     unheard: dict[str, float]
+    silent: Silent = {}
 
-    def in_doubt_of(self, saved_at: float) -> set[str]:
+    def in_doubt_of(self, saved: Claimant) -> set[str]:
         """What is saved after a loss has its records. So a cluster that never returns keeps only the old."""
-        return {cluster for cluster, since in self.unheard.items() if saved_at <= since + CLOCKS_APART_S}
+        unheard = {cluster for cluster, since in self.unheard.items() if saved.at <= since + CLOCKS_APART_S}
+        return unheard.union(
+            cluster
+            for cluster, asked in self.silent.items()
+            if all(saved.at <= each.at + CLOCKS_APART_S * (each.asker != saved.cluster) for each in asked)
+        )
+
+    @property
+    def in_doubt_until(self) -> float:
+        asked_at = (min(asked).at for asked in self.silent.values())
+        return max((*self.unheard.values(), *asked_at), default=-math.inf) + CLOCKS_APART_S
 
 
 async def call_roll(core: Basics) -> Attendance:
@@ -78,6 +92,20 @@ async def note_attendance(core: Basics, called: Attendance) -> None:
         await in_parallel(lambda key: called.origin.bucket.put(key, b""), sorted(keys))
 
 
+async def silent_among(core: Basics, store: Origin, roll: Roll, clusters: Collection[str]) -> Silent:
+    """Release 0.9.0, which leaves no seal, cannot answer. Nor can a guest, and removed sites are given up."""
+    sites = core.catalog.state.sites.values()
+    removed = {_tag(s.fleet, s.name, str(tenure)) for s in sites for tenure in range(s.tenure + s.removed)}
+    for fleet, members in roll.facts[REMOVED].items():
+        removed.update(_tag(fleet, *each.rpartition(".")[::2]) for each in members)
+    sealed = [
+        each for each in sorted(clusters) if each in roll.seals and roll.seals[each].seat not in removed
+    ]
+    lists = await core.recovery.lists_at_origin(sealed, origin=store)
+    able = [each for each in sealed if not (each in lists and is_guest(lists[each].sites))]
+    return await question(core, store.bucket, able)
+
+
 def outsiders(core: Basics, roll: Roll, clusters: Collection[str], own: Collection[str]) -> set[str]:
     """Those for whose versions no catalog of this fleet speaks, nor an heir."""
     me, seats = core.sites.me, set[str]()
@@ -89,4 +117,8 @@ def outsiders(core: Basics, roll: Roll, clusters: Collection[str], own: Collecti
 
 
 def seat_tag(site: Site) -> str:
-    return layout.hashed(f"{site.fleet}/{site.name}/{site.tenure}")[:16]
+    return _tag(site.fleet, site.name, str(site.tenure))
+
+
+def _tag(*parts: str) -> str:
+    return layout.hashed("/".join(parts))[:16]

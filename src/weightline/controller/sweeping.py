@@ -2,12 +2,11 @@
 
 import asyncio
 import logging
-import math
 from contextlib import closing
 from functools import partial
 
 from weightline.controller.purging import Purger
-from weightline.controller.roll_call import CLOCKS_APART_S, call_roll
+from weightline.controller.roll_call import call_roll, outsiders, silent_among
 from weightline.origin import layout
 from weightline.origin.errors import Gone
 from weightline.origin.every_store import StoreTasks, ask_each, name_of
@@ -99,9 +98,10 @@ async def sweep(core: Purger) -> None:
     versions = [each for each in core.catalog.state.versions.values() if not each.purged]
     saved = (all_stored(each.manifest, each.delta) for each in versions)
     with core.promotion.one_origin(deleting=True):
-        called = await call_roll(core)
-        since = max(called.unheard.values(), default=-math.inf) + CLOCKS_APART_S
-        freed = await called.origin.sweep(saved, core.now(), needed_among, since)
+        origin, roll, *_ = called = await call_roll(core)
+        apart = outsiders(core, roll, roll.named, core.recovery.saver_ids())
+        called = called._replace(silent=await silent_among(core, origin, roll, apart))
+        freed = await origin.sweep(saved, core.now(), needed_among, called.in_doubt_until)
     log.info("swept the origin", extra={"freed_bytes": freed})
     await abort_old_uploads(core.origin.bucket.access, core.now())
     _, failures = await ask_each(core.stores.mirrors, Origin.complete_index)

@@ -1,7 +1,7 @@
 """What separate clusters on one origin tell each other, so that none purges what another needs.
 
 Each fact is an empty object in the folder of the cluster that it is about. None is taken back, except
-those of origin/roll.py.
+those of origin/roll.py and controller/questioning.py.
 """
 
 from collections import defaultdict
@@ -22,18 +22,19 @@ LISTED = "listed"
 """This store has had the cluster's whole list of facts while it was the origin. Its epoch follows."""
 REMOVED = "removed"
 """This one is about a fleet. The name and tenure of a site follow it."""
+Facts = defaultdict[str, dict[str, set[str]]]
 
 
 def key_of(cluster: str, fact: str, heir: str) -> str:
     return f"{CLUSTERS}/{cluster}/{fact}.{heir}"
 
 
-async def read(bucket: Bucket, cluster: str = "") -> defaultdict[str, dict[str, set[str]]]:
+async def read(bucket: Bucket, cluster: str = "") -> Facts:
     """By fact, the clusters of which it holds, each with the heirs that it names. Of all clusters, or one.
 
     Each cluster looks at its own every few seconds, so that is a cheap listing, which may miss some.
     """
-    facts = defaultdict[str, dict[str, set[str]]](dict)
+    facts = Facts(dict)
     for key in await (bucket.sizes(f"{CLUSTERS}/{cluster}") if cluster else whole_sizes(bucket, CLUSTERS)):
         about, _, name = key.removeprefix(f"{CLUSTERS}/").partition("/")
         fact, _, heir = name.partition(".")

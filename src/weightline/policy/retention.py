@@ -5,6 +5,7 @@ from collections.abc import Container, Mapping, Sequence, Set
 from msgspec.structs import replace
 
 from weightline.policy.needs import needs_for
+from weightline.policy.sites.consents import consents_to
 from weightline.policy.state import CatalogState
 from weightline.records.base import Data
 from weightline.records.retention import EVERY_VERSION, USE_GRAIN_S, Retention, Upheaval
@@ -29,6 +30,7 @@ class Tag(Data):
     need: str = ""
     guests: tuple[str, ...] = ()
     damaged: bool = False
+    """Or an operator's request to retire it stands. Either way it cannot be counted on."""
     let_go: bool = False
     """A rule has retired it, and was interrupted."""
     republished: bool = False
@@ -48,13 +50,16 @@ def tags_in(state: CatalogState, names: Sequence[str], now: float) -> list[Tag]:
         version, ruling = state.versions.get(name), state.rulings.get(name)
         uses = filter(None, map(state.last_uses.get, (name, EVERY_VERSION) if version else (name,)))
         used_at = max([version.published_at if version else 0.0, *(use.at + USE_GRAIN_S for use in uses)])
-        tag = Tag(name, None, False, False, now - used_at, need)
+        is_going = any(not each.by_rule for each in consents_to(state, name))
+        tag = Tag(name, None, False, False, now - used_at, need, damaged=is_going)
         if version is None:
             return tag
         tag = replace(tag, age=_age(version), retired=version.retired, purged=version.purged)
         tag = replace(tag, republished=bool(version.republished_at), taken_in=bool(version.taken_in_at))
         let_go = ruling is not None and ruling.by_rule
-        return replace(tag, guests=version.terms.guests, damaged=version.origin_broken, let_go=let_go)
+        return replace(
+            tag, guests=version.terms.guests, damaged=version.origin_broken or is_going, let_go=let_go
+        )
 
     return list(map(tag_of, names))
 

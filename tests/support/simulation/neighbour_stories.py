@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from functools import partial
+from functools import partial, wraps
 from hashlib import sha256
 from unittest.mock import patch
 
@@ -30,6 +30,17 @@ Loss = Callable[[WithMirror, SimulatedSite, dict[str, bytes]], Awaitable[MemoryS
 def story(told: store_stories.Story) -> store_stories.Story:
     STORIES[told.__name__] = told
     return told
+
+
+def by_records_alone(told: Callable[..., Awaitable[None]]) -> Callable[..., Awaitable[None]]:
+    """As once an operator has given up on the silent. Otherwise their silence would hide any other fault."""
+
+    @wraps(told)
+    async def unasked(*arguments: object) -> None:
+        with patch.object(roll_call, "question", lambda *_: asyncio.sleep(0, {})):
+            await told(*arguments)
+
+    return unasked
 
 
 def tell(name: str) -> None:
@@ -96,6 +107,7 @@ def _lose(store: MemoryStore, *folders: str, having: str = "") -> None:
         del store.objects[key]
 
 
+@by_records_alone
 async def _keeps_what_is_saved(loss: Loss, name: str, has_mirror: bool, world: WithMirror, a: SimulatedSite):
     b = await _neighbour(world, a, has_mirror)
     earlier = dict(world.store.objects)
@@ -167,11 +179,61 @@ STORIES["a_neighbour_of_the_last_release_is_unheard_after_a_rollback"] = partial
 )
 
 
+async def _keeps_an_unseen_save(name: str, has_mirror: bool, world: WithMirror, a: SimulatedSite) -> None:
+    """The neighbour dies at once, so nothing that is left shows the save."""
+    b = await _neighbour(world, a, has_mirror)
+    earlier = dict(world.store.objects), dict(world.mirror.objects)
+    await _save(world, b, name, like="m:1")
+    b.kill()
+    world.store.objects, world.mirror.objects = earlier
+    await _cause_of(_purge(a, "m:1"))
+    await asyncio.sleep(SETTLED_S)
+    assert _keeps(world.store) and _keeps(world.mirror), "a purge takes what a neighbour has saved"
+    await _restart(b)
+    await _purge(a, "m:1")
+    assert _keeps(world.store)
+    await _purge(b, name)
+    assert not _keeps(world.store)
+
+
+for _what, _name in {"the_same_version": "m:1", "a_shared_file": "twin:1"}.items():
+    for _who, _mirrored in {"a_neighbour": True, "a_neighbour_with_no_mirror": False}.items():
+        STORIES[f"{_who}_keeps_{_what}_after_a_rollback_of_a_second"] = partial(
+            _keeps_an_unseen_save, _name, _mirrored
+        )
+
+
 @story
-async def a_neighbour_that_is_merely_down_delays_nothing(world: WithMirror, a: SimulatedSite) -> None:
-    await _stop(await _neighbour(world, a))
+async def a_neighbour_that_is_down_delays_only_older_versions(world: WithMirror, a: SimulatedSite) -> None:
+    await _stop(b := await _neighbour(world, a))
+    assert await _cause_of(_purge(a, "m:1")) == "cluster_unheard"
+    await _save(world, a, "new:1")
+    await _purge(a, "new:1")
+    assert _keeps(world.store) and not _keeps(world.store, "new:1")
+    await _restart(b)
     await _purge(a, "m:1")
     assert not (_keeps(world.store) or _keeps(world.mirror))
+    await asyncio.sleep(SETTLED_S)
+    assert not [key for key in world.store.objects if "/asked." in key or "/answered." in key]
+
+
+@story
+async def one_forced_purge_gives_up_on_a_silent_neighbour_until_it_returns(
+    world: WithMirror, a: SimulatedSite
+) -> None:
+    b = await _neighbour(world, a)
+    for name in ("m:2", "m:3", "m:4"):
+        await _save(world, a, name)
+    await _save(world, b, "m:3")
+    await _stop(b)
+    assert await _cause_of(_purge(a, "m:1")) == "cluster_unheard"
+    await _force(a, "m:1")
+    for name in ("m:2", "m:3"):
+        await _purge(a, name)
+    assert not (_keeps(world.store) or _keeps(world.store, "m:2")) and _keeps(world.store, "m:3")
+    await _restart(b)
+    await _stop(b)
+    assert await _cause_of(_purge(a, "m:4")) == "cluster_unheard"
 
 
 @story
@@ -200,6 +262,7 @@ async def a_rule_says_for_whom_it_waits_and_then_finishes(world: WithMirror, a: 
 
 
 @story
+@by_records_alone
 async def a_sweep_spares_what_an_unheard_neighbour_may_have(world: WithMirror, a: SimulatedSite) -> None:
     b = await _neighbour(world, a, has_mirror=False)
     await _save(world, b, "theirs:1")
@@ -212,6 +275,7 @@ async def a_sweep_spares_what_an_unheard_neighbour_may_have(world: WithMirror, a
 
 
 @story
+@by_records_alone
 async def a_lost_entry_of_the_index_frees_no_shared_file(world: WithMirror, a: SimulatedSite) -> None:
     b = await _neighbour(world, a)
     await _save(world, b, "twin:1", like="m:1")
@@ -223,6 +287,7 @@ async def a_lost_entry_of_the_index_frees_no_shared_file(world: WithMirror, a: S
 
 
 @story
+@by_records_alone
 async def a_lost_note_frees_no_version(world: WithMirror, a: SimulatedSite) -> None:
     b = await _neighbour(world, a)
     await _save(world, b, "m:1")
@@ -273,6 +338,7 @@ async def a_refilled_origin_learns_of_a_takeover_again(world: WithMirror, a: Sim
 
 
 @story
+@by_records_alone
 async def an_heir_remembers_that_its_predecessor_is_at_work(world: WithMirror, a: SimulatedSite) -> None:
     lost, heir = await _cluster(world, "lost"), await _cluster(world, "heir")
     await _save(world, lost, "m:1")

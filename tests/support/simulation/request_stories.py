@@ -189,4 +189,30 @@ async def a_tag_that_a_site_has_found_damaged_since_its_consent_displaces_none(w
     await w.away(w.e, keeps_origin=True)
     await asyncio.sleep(2 * QUIET_S)
     assert w.e.state.versions[new].origin_broken
-    assert w.has_files(old) and not w.has_files(older), "a rule takes the last sound tag"
+    assert w.has_files(old), "a rule takes the last sound tag"
+    await w._until(lambda: w.has_files(older) and "the rule has stopped")
+
+
+async def _leaves_the_older_tag(w: Absences, asker: SimulatedSite, is_cut: bool) -> None:
+    """The rule's request and the operator's wait for the same site."""
+    old, new = await _two_tags(w)
+    await asker.call(lambda api: api.core.names.make_known([new]))
+    await w.away(w.d)
+    await w.retain(w.a, 1)
+    await asyncio.sleep(QUIET_S)
+    if is_cut:
+        w.fleet.cut(asker.name, origin=False)
+        await asyncio.sleep(QUIET_S)
+    with pytest.raises(WeightlineError, match="stands"):
+        await w.retire(asker, new)
+    if is_cut:
+        await w.away(asker, keeps_origin=True)
+    await _heal(w)
+    await asyncio.sleep(QUIET_S)
+    assert w.is_retired(new) and w.has_files(old), "a rule takes the last tag that can be started"
+
+
+STORIES["a_tag_that_is_being_retired_displaces_none"] = lambda w: _leaves_the_older_tag(w, w.e, False)
+STORIES["a_tag_that_an_absent_site_is_retiring_displaces_none"] = lambda w: _leaves_the_older_tag(
+    w, w.e, True
+)

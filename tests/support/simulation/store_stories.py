@@ -6,12 +6,14 @@ import tempfile
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import datetime
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from unittest.mock import patch
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from tests.support.simulation.clusters import simulate_surroundings
 from tests.support.simulation.fleet_stories import _view
@@ -26,7 +28,7 @@ from weightline.controller.leader import scrub, upkeep
 from weightline.controller.submitter import Submitter
 from weightline.origin import layout
 from weightline.records.catalog import AWAITING_FACTS
-from weightline.records.commands import CreateStarts, HearRulings, SetDeployment, SetTeam
+from weightline.records.commands import CreateStarts, HearRulings, RecordStores, SetDeployment, SetTeam
 from weightline.records.deployments import RollLimits
 from weightline.records.mirrors import MirrorBody
 from weightline.records.reasons import Code, WeightlineError
@@ -557,3 +559,15 @@ async def a_cache_that_another_site_saved_can_be_shared(world: WithMirror, a: Si
         await _save(world, a, name)
     await b.submit(SetDeployment("chat", StartSpec("m:1", 1), 0, RollLimits()))
     await b.call(lambda api: caches.share_cache(api, "chat", SharedCacheBody("cache:1", "m:1"), None))
+
+
+@story
+async def a_change_of_a_mirror_can_be_retried_under_its_key(world: WithMirror, a: SimulatedSite) -> None:
+    """A site of 0.9.0 adds its seat to the record between the tries."""
+    body = MirrorBody(URL, {"checks_itself": "false"})
+    add, remove = partial(mirrors.add_mirror, body=body, key="add"), partial(mirrors.remove_mirror, key="rm")
+    for call in (add, remove):
+        for seat in ("f/b/0", "f/c/0"):
+            view = await a.call(partial(call, name="mirror"))
+            assert (view.state == "removed") == (call is remove)
+            await a.submit(RecordStores((replace(a.state.mirrors["mirror"], seats={seat + view.state: 0}),)))
