@@ -20,9 +20,12 @@ versions that were claimed before that. Where two clusters' clocks are compared,
 back to 0, so that an operator need not force every old version, which would overrule living clusters too. The cluster's notes and holds
 still count, and it deletes the questions if it returns. A site that was removed while it was down counts as given up.
 
+The first version asked every cluster with a seal, and the simulation of disasters failed: a spare leaves a seal, and can never answer once
+it is a drill. So a cluster that has no version is not asked. Its first save instead waits until the others have had a look at its new seal.
+
 **Costs.** A purge beside a separate cluster takes up to 5 s longer, and 8 s the first time that one is silent. A neighbour that is down
-delays the deletion of older versions' files, though not the purge itself. Saves and starts are unchanged.
+delays the deletion of older versions' files, though not the purge itself. A cluster's first save beside another takes 6 s longer. Starts are unchanged.
 
 **What is left.** A cluster that has long been silent can return, save and die again, all within the span that a rollback takes. It then
 looks as if it had never returned. Only never deleting anything beside a cluster that has once existed would cover that. A rollback during
-the purge itself, after the answer, is not seen either. Release 0.9.0 neither asks nor answers.
+the purge itself, after the answer, is not seen either, and nor is one that takes a cluster's very first save while the purger was down. Release 0.9.0 neither asks nor answers.

@@ -1,21 +1,23 @@
 """Telling the other clusters on the stores that this one is at work, and which versions it has."""
 
 import asyncio
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 
 from weightline.controller.basics import Basics
 from weightline.controller.questioning import ASKED, answer
-from weightline.controller.roll_call import call_roll, note_attendance
+from weightline.controller.roll_call import call_roll, note_attendance, outsiders
 from weightline.controller.sealing import Sealer
 from weightline.etcd.lasting import Lasting
 from weightline.origin import neighbours
+from weightline.origin.errors import Gone
 from weightline.origin.every_store import StoreTasks
 from weightline.origin.neighbours import LISTED, OUTLIVED, TAKEN_OVER, key_of
-from weightline.origin.roll import Roll
+from weightline.origin.roll import Roll, read_roll
 from weightline.origin.store import Origin
 from weightline.origin.stores import ANSWER_S
 from weightline.origin.tasks import in_parallel
+from weightline.records.reasons import WeightlineError
 
 LOOK_EVERY_S = 5.0
 TICK_S = 0.2
@@ -51,7 +53,13 @@ async def keep_telling_neighbours(core: Basics) -> None:
             if (turn := core.monotonic() // (LOOK_EVERY_S * crowd)) != called:
                 called = turn
                 await calling.run({core.origin: call}, 0)
-            occasion = catalog.generation, catalog.recovering, core.origin, core.monotonic() // LOOK_EVERY_S
+            occasion = (
+                catalog.generation,
+                catalog.recovering,
+                not catalog.state.versions,
+                core.origin,
+                core.monotonic() // LOOK_EVERY_S,
+            )
             if core.leader() != core.config.name:
                 sealers.clear()
             elif occasion != looked:
@@ -59,6 +67,15 @@ async def keep_telling_neighbours(core: Basics) -> None:
                 # A mirror is given the serial that the origin has.
                 await telling.run({core.origin: partial(tell, core.origin)}, ANSWER_S)
                 await telling.run({e: partial(tell, e) for e in core.stores.mirrors if not e.is_away}, 0)
+
+
+async def await_witnesses(core: Basics) -> None:
+    """Follows a cluster's first save. No purge asks a blank cluster, so the others must see its new seal."""
+    if not (core.sites.me and not core.sites.me.removed):
+        with suppress(Gone, WeightlineError):
+            roll = await read_roll(core.origin.bucket)
+            if outsiders(core, roll, roll.seals, core.recovery.saver_ids()):
+                await asyncio.sleep(LOOK_EVERY_S + 1)
 
 
 async def _tell_origin(core: Basics, roll: Roll) -> None:

@@ -98,9 +98,8 @@ async def silent_among(core: Basics, store: Origin, roll: Roll, clusters: Collec
     removed = {_tag(s.fleet, s.name, str(tenure)) for s in sites for tenure in range(s.tenure + s.removed)}
     for fleet, members in roll.facts[REMOVED].items():
         removed.update(_tag(fleet, *each.rpartition(".")[::2]) for each in members)
-    sealed = [
-        each for each in sorted(clusters) if each in roll.seals and roll.seals[each].seat not in removed
-    ]
+    seals = ((each, roll.seals.get(each)) for each in sorted(clusters))
+    sealed = [each for each, seal in seals if seal and not seal.is_blank and seal.seat not in removed]
     lists = await core.recovery.lists_at_origin(sealed, origin=store)
     able = [each for each in sealed if not (each in lists and is_guest(lists[each].sites))]
     return await question(core, store.bucket, able)

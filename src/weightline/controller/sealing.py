@@ -8,7 +8,7 @@ from weightline.controller.basics import Basics
 from weightline.controller.roll_call import call_roll, note_attendance, seat_tag
 from weightline.origin import layout
 from weightline.origin.neighbours import key_of
-from weightline.origin.roll import MISSED, SEALED, Role, Roll, Seal
+from weightline.origin.roll import MISSED, SAVES_A_GENERATION, SEALED, Role, Roll, Seal
 from weightline.origin.store import Origin
 from weightline.origin.stores import MirrorStore
 from weightline.origin.tasks import in_parallel
@@ -16,7 +16,6 @@ from weightline.records.reasons import Code, WeightlineError
 from weightline.records.versions import Version
 
 AT_ONCE = 8
-_SAVES_A_GENERATION = 10**9
 
 log = logging.getLogger(__name__)
 
@@ -38,7 +37,7 @@ class Sealer:
         core, catalog, bucket = self._core, self._catalog, self._store.bucket
         cluster, found, role = catalog.cluster, roll.seals.get(catalog.cluster), Role.ORIGIN
         # A catalog drops no version within a generation.
-        serial = latest = catalog.generation * _SAVES_A_GENERATION + len(catalog.state.versions)
+        serial = latest = catalog.generation * SAVES_A_GENERATION + len(catalog.state.versions)
         if isinstance(self._store, MirrorStore):
             is_shared = roll.missed(cluster) or (found and found.role == Role.SHARED)
             role, serial = (

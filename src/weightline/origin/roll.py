@@ -20,6 +20,7 @@ from weightline.origin.listing import whole_sizes
 from weightline.origin.tasks import in_parallel
 
 SEALED, MISSED = "sealed", "missed"
+SAVES_A_GENERATION = 10**9
 COPIED = "mirrored_"
 """Keeps a mirror's lists apart from those that a restored catalog writes once it has been promoted."""
 
@@ -39,6 +40,11 @@ class Seal(NamedTuple):
     role: str
     seat: str
     """Empty unless the cluster is a site."""
+
+    @property
+    def is_blank(self) -> bool:
+        """The cluster has no version and is no site, as a spare is before a drill or a takeover."""
+        return not (self.seat or self.serial % SAVES_A_GENERATION)
 
     @property
     def name(self) -> str:

@@ -179,9 +179,11 @@ STORIES["a_neighbour_of_the_last_release_is_unheard_after_a_rollback"] = partial
 )
 
 
-async def _keeps_an_unseen_save(name: str, has_mirror: bool, world: WithMirror, a: SimulatedSite) -> None:
+async def _keeps_an_unseen_save(name: str, is_first: bool, world: WithMirror, a: SimulatedSite) -> None:
     """The neighbour dies at once, so nothing that is left shows the save."""
-    b = await _neighbour(world, a, has_mirror)
+    b = await _neighbour(world, a)
+    if not is_first:
+        await _save(world, b, "own:1")
     earlier = dict(world.store.objects), dict(world.mirror.objects)
     await _save(world, b, name, like="m:1")
     b.kill()
@@ -197,15 +199,23 @@ async def _keeps_an_unseen_save(name: str, has_mirror: bool, world: WithMirror, 
 
 
 for _what, _name in {"the_same_version": "m:1", "a_shared_file": "twin:1"}.items():
-    for _who, _mirrored in {"a_neighbour": True, "a_neighbour_with_no_mirror": False}.items():
+    for _who, _is_first in {"a_neighbour": False, "a_new_neighbour": True}.items():
         STORIES[f"{_who}_keeps_{_what}_after_a_rollback_of_a_second"] = partial(
-            _keeps_an_unseen_save, _name, _mirrored
+            _keeps_an_unseen_save, _name, _is_first
         )
 
 
 @story
+async def a_neighbour_that_has_saved_nothing_delays_nothing(world: WithMirror, a: SimulatedSite) -> None:
+    await _stop(await _neighbour(world, a))
+    await _purge(a, "m:1")
+    assert not (_keeps(world.store) or _keeps(world.mirror))
+
+
+@story
 async def a_neighbour_that_is_down_delays_only_older_versions(world: WithMirror, a: SimulatedSite) -> None:
-    await _stop(b := await _neighbour(world, a))
+    await _save(world, b := await _neighbour(world, a), "own:1")
+    await _stop(b)
     assert await _cause_of(_purge(a, "m:1")) == "cluster_unheard"
     await _save(world, a, "new:1")
     await _purge(a, "new:1")

@@ -31,6 +31,7 @@ from weightline.controller.api.saving import (
 from weightline.controller.api.version_lists import page_of_versions
 from weightline.controller.api.viewer import WHOLE_FLEET, Viewer
 from weightline.controller.leader.audit import SAVE_WAITS_S
+from weightline.controller.neighbours import await_witnesses
 from weightline.origin.every_store import ask_each, name_of
 from weightline.origin.mirroring import files_of, sound_copies
 from weightline.origin.store import name_taken, require_same_terms
@@ -181,6 +182,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         await api.core.audit.examine(version)
         await save_again(api, saved, key)
     else:
+        is_first = not api.state.versions
         try:
             with api.core.promotion.one_origin():
                 await save_new(api, version, files, body, terms, key)
@@ -194,6 +196,8 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
                         other.reason.code, f"{error}; {other}", other.reason.cause
                     ) from None
             raise
+        if is_first:
+            await await_witnesses(api.core)
     await api.core.upkeep.after_save(version)
     return api.render.version(await api.whole_version(version))
 
