@@ -14,6 +14,7 @@ from weightline.controller.clock import STARVED_STRETCH, TICK_S, TOLERANCE_S
 from weightline.controller.departures import Departures
 from weightline.controller.election import Election
 from weightline.controller.expiry import Expiry
+from weightline.controller.former_mirrors import keep_closing_former_mirrors
 from weightline.controller.health import Health
 from weightline.controller.hearing import Hearing
 from weightline.controller.leader.audit import Audit
@@ -284,6 +285,7 @@ class Core:
             tasks.create_task(self.lost_names.run(Path(self.config.etcd_credentials) / "saved-names.json"))
             tasks.create_task(self.origin_tokens.run())
             tasks.create_task(keep_suspending_lost_holders(self))
+            tasks.create_task(keep_closing_former_mirrors(self))
 
     async def keep_up_stores(self) -> None:
         await self.upkeep.run(self._scrub.sample, self._scrub.go_round)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from weightline.common.config import refuse_plain_http
 from weightline.common.waiting import within
 from weightline.controller.basics import Basics
+from weightline.controller.origin_tokens import token_mark
 from weightline.etcd.lasting import Lasting
 from weightline.origin import layout
 from weightline.origin.addresses import check_options, is_bucket
@@ -31,6 +32,7 @@ from weightline.records.mirrors import (
     FIRST_NAME,
     MAX_MIRRORS,
     SECOND_FOLDER,
+    FormerMirror,
     Mirror,
     MirrorBody,
     MirrorView,
@@ -88,7 +90,7 @@ class Mirrors:
     def for_agents(self) -> tuple[Mirror, ...]:
         """With the one that is the origin."""
         records = () if self._core.names.is_guest else filter(None, (*self.in_use, self._stores.promoted))
-        return tuple(replace(each, seats={}) for each in records)
+        return tuple(replace(each, seats={}, former=()) for each in records)
 
     @property
     def first(self) -> str:
@@ -193,7 +195,12 @@ class Mirrors:
         await self._hear_other_sites()
         if name not in self._known or self._known[name].epoch:
             raise self.unknown(name)
-        await self._record(removed := replace(self._known[name], removed=True), key)
+        removed = replace(self._known[name], removed=True)
+        is_noted = any(each.id == removed.id for each in removed.former)
+        if not is_noted and (token := token_mark(self._stores.open(removed))):
+            former = (*removed.former, FormerMirror(removed.id, removed.url, token))[-MAX_MIRRORS:]
+            removed = replace(removed, former=former, serial=removed.serial + 1)
+        await self._record(removed, key)
         await self._core.recovery.secure()
         return removed
 
@@ -224,7 +231,9 @@ class Mirrors:
         places = tuple(filter(None, (body.region, regions.get(body.region or ""))))
         places = (ORIGIN,) if url == origin.url.rstrip("/") + SECOND_FOLDER else places
         mirror = Mirror(name, url, body.options, places, tuple(sorted(body.first_in)), body.replicated)
-        if (known := self._known.get(name)) and known.epoch:
+        if known := self._known.get(name):
+            mirror = replace(mirror, former=known.former)
+        if known and known.epoch:
             raise WeightlineError(Code.CONFLICT, f"{name} has been promoted, and keeps that name; use --name")
         if known and not known.removed:
             if (known.url, known.options, known.places) != (url, body.options, places):

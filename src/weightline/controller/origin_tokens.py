@@ -1,7 +1,7 @@
 """Gives each machine and publisher a token of its own for the own origin, and revokes it with its holder."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from itertools import islice
 from time import monotonic
@@ -61,6 +61,7 @@ class OriginTokens:
         self._revoked: set[str] = set()
         self._told: dict[str, _Told] = {}
         """By each store's address."""
+        self._former: set[Origin] = set()
         self._changed = asyncio.Event()
         self._problem, self._is_behind = "", False
 
@@ -73,6 +74,12 @@ class OriginTokens:
         path = self._stores.origin.bucket.access.token_file
         return pass_for(holder, expires_at, _standing_token(path), now) if path else None
 
+    def tell_too(self, former: Collection[Origin]) -> None:
+        """The stores that were mirrors. One may not be closed, since it is shared or of release 0.9.0."""
+        if self._former != (stores := set(former)):
+            self._former = stores
+            self._changed.set()
+
     def catalog_changed(self, transitions: list[Transition], sites: Mapping[str, Site] = {}) -> None:
         is_own = self._access and self._access.token_file
         for _, record in transitions:
@@ -84,6 +91,8 @@ class OriginTokens:
                 self._revoked.update(_holders_to_revoke(record, sites))
                 self._changed.set()
                 self._is_behind = True
+            elif isinstance(record, Mirror):
+                self._changed.set()
 
     def notices(self) -> list[str]:
         notices = []
@@ -117,7 +126,11 @@ class OriginTokens:
             stores = [self._stores.origin, *(e for e in self._stores.mirrors if e.bucket.access.token_file)]
             (_, failures), _ = await asyncio.gather(
                 ask_each(stores, lambda store: self._tell(store.bucket, revoked)),
-                ask_each(self._idle_folder(stores), lambda store: self._tell(store.bucket, revoked), IDLE_S),
+                ask_each(
+                    [*self._idle_folder(stores), *self._former],
+                    lambda store: self._tell(store.bucket, revoked),
+                    IDLE_S,
+                ),
             )
             if failures:
                 raise next(iter(failures.values()))
@@ -152,6 +165,14 @@ def _holders_to_revoke(token: NamedToken, sites: Mapping[str, Site]) -> list[str
     is_only_here = token.revocations and all(each.scope in seats for each in token.revocations)
     is_spared = own and own.removed and is_only_here and token.scope not in seats
     return [holder_of(token.name, seat) for seat in (seats if is_spared else ["", *seats])]
+
+
+def token_mark(store: Origin) -> str:
+    """Changes with the write token that would be sent to that store. Empty if there is none."""
+    with suppress(WeightlineError):
+        if path := store.bucket.access.token_file:
+            return blake3(_standing_token(path).encode()).hexdigest(4)
+    return ""
 
 
 def _standing_token(path: str) -> str:

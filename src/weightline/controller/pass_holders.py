@@ -9,9 +9,12 @@ import logging
 from collections.abc import Iterable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from weightline.controller.basics import Basics
 from weightline.controller.origin_tokens import COMPARE_EVERY_S, RETRY_S
 from weightline.origin.bucket import Bucket, Gone
+from weightline.origin.every_store import ask_each
 from weightline.origin.layout import TEAMS, scope_key, team_key
 from weightline.origin.passes import (
     SUSPENDED,
@@ -20,6 +23,8 @@ from weightline.origin.passes import (
     named_holders_folder,
     suspension_key,
 )
+from weightline.origin.store import Origin
+from weightline.origin.stores import ANSWER_S
 from weightline.origin.tasks import in_parallel, together
 from weightline.policy.sites.quorum import seat_of, seats_apart
 from weightline.records.teams import hash_of
@@ -39,12 +44,24 @@ async def give_pass(core: Basics, token_hash: str, expires_at: float | None) -> 
     folder_of = named_holders_folder if token_hash in core.catalog.state.tokens else holders_folder
     note = f"{folder_of(core.catalog.cluster)}/{holder}"
     team = token.team if (token := core.catalog.state.tokens.get(token_hash)) else ""
+    teams = core.catalog.state.teams
+    mirrors = [each for each in core.stores.mirrors if each.bucket.access.token_file and not each.is_away]
     await together(
         bucket.put(note, b""),
         bucket.delete(suspension_key(holder)),
-        note_scope(bucket, holder, team, core.catalog.state.teams),
+        note_scope(bucket, holder, team, teams),
+        ask_each(mirrors, lambda each: note_scope(each.bucket, holder, team, teams), ANSWER_S),
     )
     return sealed
+
+
+async def origin_as_seen_by(core: Basics, team: str) -> Origin | None:
+    """None if the origin hides nothing from that team's publishers, as a bucket cannot."""
+    holder, bucket = holder_of(hash_of(f"the team {team}")), core.origin.bucket
+    if not (team and (sealed := core.origin_tokens.pass_for(holder, None, core.now()))):
+        return None
+    await note_scope(bucket, holder, team, core.catalog.state.teams)
+    return Origin(replace(bucket.access, token_file=None), bucket.network, token=sealed)
 
 
 async def note_scope(bucket: Bucket, holder: str, team: str, teams: Iterable[str]) -> None:

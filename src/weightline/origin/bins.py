@@ -5,7 +5,15 @@ from collections.abc import Iterable
 
 from weightline.origin import layout
 
-_BY_HASH = (layout.FILES, layout.USES, layout.HOLDS, layout.VERSIONS, layout.SPARES, layout.HINTS)
+_BY_HASH = (
+    layout.FILES,
+    layout.USES,
+    layout.HOLDS,
+    layout.VERSIONS,
+    layout.SPARES,
+    layout.HINTS,
+    layout.UPLOADERS,
+)
 _BIN = re.compile(
     rf"(?:{'|'.join(_BY_HASH)})/[0-9a-f]{{3}}|{layout.DATA}/[0-9a-f]{{8}}|{layout.SAVED}/[^/]+/[0-9a-f]{{2}}"
 )

@@ -26,6 +26,7 @@
     hints/HASH          shortcuts for publishers; losing one costs only time
     scopes/HOLDER       at the own origin, the team of a pass's holder, or nothing if it has none
     teams/HASH          at the own origin, a team has this name
+    uploaders/HASH/HASH at the own origin, a team has uploaded that copy, and so may read it
     witness             an empty object that sorts last, and so shows that a listing is whole
 
 No copy's key is ever used twice. So a delete that arrives late cannot hit a newer upload, and bytes can be
@@ -69,6 +70,7 @@ IMPORTS = f"{FORMAT}/imports"
 HINTS = f"{FORMAT}/hints"
 SCOPES = f"{FORMAT}/scopes"
 TEAMS = f"{FORMAT}/teams"
+UPLOADERS = f"{FORMAT}/uploaders"
 WITNESS = f"{FORMAT}/witness"
 
 ABANDONED_S = 7 * 24 * 3600
@@ -336,6 +338,10 @@ def savers_in(keys: Iterable[str]) -> dict[str, set[str]]:
 
 def scope_key(holder: str) -> str:
     return f"{SCOPES}/{holder}"
+
+
+def uploaders_folder(copy: StoredCopy) -> str:
+    return f"{UPLOADERS}/{hashed(copy.key)}"
 
 
 def team_key(team: str) -> str:

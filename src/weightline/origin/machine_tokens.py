@@ -8,9 +8,11 @@ working while no controller can be reached. Forgetting the machine writes an obj
 import hmac
 from collections.abc import Iterable
 
-from weightline.origin.layout import FORMAT
+from weightline.origin.layout import FORMAT, hashed
 
 REVOKED = f"{FORMAT}/revoked"
+CLOSED = f"{FORMAT}/closed"
+"""It ends every machine's token and every pass, in a mirror that was removed. It holds that mirror's id."""
 _PREFIX = "machine"
 
 
@@ -26,6 +28,10 @@ def credential_in(token: str, standing_tokens: Iterable[str]) -> str | None:
             if any(hmac.compare_digest(token, machine_token(each, credential)) for each in standing_tokens):
                 return credential
     return None
+
+
+def reopened_key(mirror_id: str) -> str:
+    return f"{FORMAT}/reopened/{hashed(mirror_id)}"
 
 
 def revocation_key(credential: str) -> str:

@@ -30,7 +30,7 @@ from weightline.origin.disk import KEY, etag_of
 from weightline.origin.http_server import SEND_BYTES, Refusal, Reply, Request
 from weightline.origin.known_stores import FOLDER_NOTE, device_of, open_store
 from weightline.origin.layout import DEVICE, FILES, WITNESS, copy_at, is_data, is_hint
-from weightline.origin.machine_tokens import credential_in, revocation_key
+from weightline.origin.machine_tokens import CLOSED, credential_in, revocation_key
 from weightline.origin.multipart import MultipartUploads
 from weightline.origin.passes import HINT_BYTES, PassRights, is_of_a_pass, suspension_key
 from weightline.origin.sight import Sight
@@ -110,7 +110,7 @@ class StandIn:
             raise Refusal(HTTPStatus.SERVICE_UNAVAILABLE, str(error)) from None
         if role == "admin" or (reads and of_metrics and role in ("metrics", "read", "start")):
             return None
-        if holder and not any(map(self._disk.has, (revocation_key(holder), suspension_key(holder)))):
+        if holder and not any(map(self._disk.has, (revocation_key(holder), suspension_key(holder), CLOSED))):
             key = request.path[1:].partition("/")[2]
             exists = bool(KEY.fullmatch(key)) and self._disk.has(key)
             if not of_metrics and self._pass_rights.allow(holder, request.command, key, exists):
@@ -130,7 +130,9 @@ class StandIn:
             return False
         if (credential := credential_in(token, known)) is not None:
             # A spare cluster has the read token in place of the write token, and might seal a pass with it.
-            return not (is_of_a_pass(credential) or self._disk.has(revocation_key(credential)))
+            return not (
+                is_of_a_pass(credential) or any(map(self._disk.has, (revocation_key(credential), CLOSED)))
+            )
         return any(compare_digest(token.encode(errors="replace"), each.encode()) for each in known)
 
     def _route(self, request: Request, holder: str | None) -> Reply | None:
@@ -166,6 +168,8 @@ class StandIn:
                     raise _forbidden()
             case "DELETE", None:
                 self._disk.delete(key)
+                if copy := copy_at(key):
+                    self._sight.forget(copy)
             case "POST", None if "uploads" in request.query:
                 return _xml(
                     "InitiateMultipartUploadResult", f"<UploadId>{self._uploads.begin(key)}</UploadId>"
@@ -188,15 +192,16 @@ class StandIn:
         if confined and not self._sight.may_list(prefix):
             # The witness still shows that the listing is whole.
             page = self._disk.list(WITNESS, after, 1) if WITNESS.startswith(prefix) else []
+        elif confined:
+            found = dict(self._disk.list(prefix, after, sys.maxsize))
+            page = [(key, found[key]) for key in sorted(self._sight.show(confined, found))[:count]]
         else:
             page = self._disk.list(prefix, after, min(count, SHORT_LISTING))
-        if len(page) == SHORT_LISTING < count:
+        if not confined and len(page) == SHORT_LISTING < count:
             with self._listing:
                 if request.is_closed:  # Its caller has given up, and may be in the line again.
                     raise ConnectionAbortedError
                 page += self._disk.list(prefix, page[-1][0], count - len(page))
-        if confined:
-            self._sight.note_listed(confined, (key for key, _ in page))
         body = "".join(
             f"<Contents><Key>{key}</Key><Size>{status.st_size}</Size><LastModified>"
             f"{time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime(status.st_mtime))}</LastModified></Contents>"
@@ -214,7 +219,7 @@ class StandIn:
         folders = (f"{FILES}/{hashes[at : at + 64]}/" for at in range(0, len(hashes), 64))
         sizes = {key: each.st_size for one in folders for key, each in self._disk.list(one, "", sys.maxsize)}
         if confined:
-            self._sight.note_listed(confined, sizes)
+            sizes = {key: sizes[key] for key in self._sight.show(confined, sizes)}
         return Reply(200, msgpack.encode(sizes))
 
     def _check(self, request: Request, call: str, confined: str | None) -> Reply:
@@ -227,7 +232,10 @@ class StandIn:
             return Reply(200, msgpack.encode(self._checker.hash(call.removeprefix(HASH), may_read)))
         seen = self._checker.look(call.removeprefix(LOOK), self._device, lambda: request.is_closed)
         if confined:
-            self._sight.note_listed(confined, seen.sizes)
+            shown = self._sight.show(confined, seen.sizes)
+            for found in (seen.sizes, seen.intact):
+                for key in found.keys() - shown:
+                    del found[key]
         return Reply(200, msgpack.encode(seen))
 
     def _pay_for_hashing(self, count: int) -> None:
@@ -298,6 +306,8 @@ class StandIn:
                 self._pass_rights.note_record(copy)
                 if holder and not is_true(copy, draft, self._disk):
                     raise Refusal(HTTPStatus.BAD_REQUEST, "the bytes do not have the hashes in the key")
+                if holder and self._sight.is_confined(holder):
+                    self._sight.note_upload(holder, copy)
             created = self._disk.keep(key, draft)
         finally:
             draft.discard()

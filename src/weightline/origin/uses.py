@@ -72,7 +72,16 @@ async def users_of(bucket: Bucket, hashes: Collection[str], beside: Beside = ())
     if not is_whole or len(hashes) > MOST_LOOKS:
         return None
     found = await in_parallel(lambda file: whole_sizes(bucket, f"{layout.USES}/{file}"), (_ANY_FILE, *hashes))
-    return {key.split("/")[3].partition(".")[0] for listed in found for key in listed}.union(beside)
+    return {name_hash_in(key) for listed in found for key in listed}.union(beside)
+
+
+def folders_for(sha256: str) -> tuple[str, str]:
+    """Each hold on that file has an entry in one of them."""
+    return f"{layout.USES}/{sha256}", f"{layout.USES}/{_ANY_FILE}"
+
+
+def name_hash_in(entry: str) -> str:
+    return entry.split("/")[3].partition(".")[0]
 
 
 async def enter_all(bucket: Bucket) -> None:

@@ -17,6 +17,15 @@ SECOND_FOLDER = "/mirror"
 """Under this path, Weightline's own origin serves its second folder."""
 
 
+class FormerMirror(Data):
+    """A `weightline origin` that was removed, and still takes the fleet's tokens until it is closed."""
+
+    id: str
+    url: str
+    token: str
+    """A few bits of the hash of the write token that it had."""
+
+
 class Mirror(Data, tag="mirror"):
     """A second store with the origin's keys. All trusted sites keep the record, and it holds no secret."""
 
@@ -40,6 +49,8 @@ class Mirror(Data, tag="mirror"):
     """The name of the bid that promoted it. Release 0.9.0 held no vote."""
     seats: dict[str, int] = {}
     """The sites that have written their records to it as the origin, each with the epoch."""
+    former: tuple[FormerMirror, ...] = ()
+    """The last few that have had this name, since one may be down when it is removed."""
 
     @property
     def id(self) -> str:

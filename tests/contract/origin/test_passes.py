@@ -19,12 +19,14 @@ from tests.support.origin.stand_in import (
     save,
     write_folder,
 )
+from weightline.common.chunks import digest_of
 from weightline.common.config import OriginAccess
 from weightline.controller.pass_holders import note_scope
 from weightline.net.pki.tokens import tokens_in
-from weightline.origin import layout, server
+from weightline.origin import layout, server, uses
+from weightline.origin.checks import LOOK, Seen
 from weightline.origin.errors import Denied, Gone, TooSlow
-from weightline.origin.layout import Claim, Kind, ObjectLink
+from weightline.origin.layout import Claim, Kind, ObjectLink, Record
 from weightline.origin.listing import leave_witness
 from weightline.origin.machine_tokens import machine_token
 from weightline.origin.multipart import MultipartUploads
@@ -187,9 +189,40 @@ async def test_a_teams_pass_reads_just_the_versions_that_its_team_may_use(origin
     assert await by.claim_of("search/m:1") is await by.claim_of("later/m:1") is None
 
 
-async def test_a_teams_pass_uploads_no_file_that_is_there(origin, tmp_path):
-    files = {str(number): noise(100 + number) for number in range(60)} | {"w": noise(SIZES[2])}
-    await save(origin.writer(), "search/m:1", source := write_folder(tmp_path / "m", files))
+@pytest.mark.parametrize("size", SIZES[:2])
+async def test_the_hash_of_another_teams_file_shows_nothing(origin, tmp_path, size):
+    admin = origin.writer()
+    _, copy = await saved_copy(admin, tmp_path, size, "search/m:1")
+    by, chunk_list = await of_team(origin, "ml"), noise(32)
+    # Nor does a hold on it, or a version of its own with a link that states that hash.
+    link = replace(copy, kind=Kind.LINKED, id=layout.new_id(), hash=digest_of(chunk_list))
+    await by.bucket.put(link.key, msgspec.msgpack.encode(Record(chunk_list, ObjectLink("s3://b", "k", "1"))))
+    manifest = await admin.complete_manifest("ml/m:1", [("w", size, copy.sha256)], also_held=[copy.sha256])
+    await admin.claim(Claim(replace(manifest, files=(link.entry("w"),)), 1, team="ml"))
+    assert (await by.copies.find([copy.sha256]))[copy.sha256] == [link]
+    assert set(msgspec.msgpack.decode(await by.bucket.call(LOOK + copy.sha256), type=Seen).sizes) == {
+        link.key
+    }
+    for key in copy.key, layout.data_key(copy.id):
+        with pytest.raises(Gone):
+            await by.bucket.get(key)
+
+
+async def test_a_teams_uploads_stay_in_its_sight_until_they_are_deleted(tmp_path):
+    source = write_folder(tmp_path / "m", {"w": noise(SIZES[1]), "c": noise(SIZES[0])})
+    for _ in range(2):
+        async with origin_in_loop(tmp_path / "origin") as origin:
+            await upload(source, await of_team(origin, "ml"))
+            assert len(origin.objects("files")) == 2
+    async with origin_in_loop(tmp_path / "origin") as origin:
+        await origin.writer().purge(await save(origin.writer(), "ml/m:1", source), [])
+        assert not origin.objects("uploaders")
+
+
+@pytest.mark.parametrize("name, count", [("ml/m:1", 60), ("m:1", uses.MOST_ENTRIES)])
+async def test_a_teams_pass_uploads_no_file_that_it_may_use_already(origin, tmp_path, name, count):
+    files = {str(number): noise(100 + number) for number in range(count)} | {"w": noise(SIZES[2])}
+    await save(origin.writer(), name, source := write_folder(tmp_path / "m", files))
     before = origin.objects("files"), origin.objects("data")
     await upload(source, await of_team(origin, "ml"))
     assert (origin.objects("files"), origin.objects("data")) == before

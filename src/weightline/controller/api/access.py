@@ -27,7 +27,7 @@ OPEN = frozenset(
         # These concern only what they name.
         *("get_start", "explain_start", "read_logs", "stop_start"),
         *("list_cache", "read_cache", "share_cache"),
-        *("get_version", "save_version", "warm_version", "retire_version", "purge_version"),
+        *("get_version", "warm_version", "retire_version", "purge_version"),
         *("set_retention", "apply_retention", "delete_retention"),
         *("get_deployment", "set_deployment", "change_deployment", "delete_deployment"),
         *("list_releases", "roll_back", "promote", "list_endpoints"),

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from weightline.controller.api.context import Api
 from weightline.controller.lost_names import identities_of
+from weightline.controller.pass_holders import origin_as_seen_by
 from weightline.controller.submitter import INTENT
 from weightline.origin.layout import Claim, holds_folder, new_id, version_key
 from weightline.origin.tasks import together
@@ -66,7 +67,9 @@ async def save_new(
     body: VersionBody,
     terms: Terms,
     key: str | None,
+    team: str,
 ) -> None:
+    """`team` is that of the caller's token."""
     origin, hold, site = api.core.origin, new_id(), own_site(api.state.sites)
     names, epoch = api.core.names, api.core.stores.epoch
     check_repeats(len(files), terms.parts)
@@ -77,9 +80,16 @@ async def save_new(
         raise WeightlineError(Code.VERSION_RETIRED, message)
     base = await _base_of(api, body)
     patches = [(patch.path, patch.bytes, patch.sha256) for patch in body.patches]
+    # A team could otherwise name any file whose hash it knows, and then use its own version to read that.
+    as_team = await origin_as_seen_by(api.core, team)
+    in_sight = {*await as_team.entries(files), *await as_team.entries(patches)} if as_team else None
     manifest = await origin.complete_manifest(
         version, files, body.folders, hold, [each[2] for each in patches]
     )
+    patch_files = await origin.entries(patches) if base else ()
+    if in_sight is not None and not in_sight.issuperset((*manifest.files, *patch_files)):
+        await origin.bucket.delete(f"{holds_folder(version)}/{hold}")
+        raise WeightlineError(Code.CONFLICT, "a file that was left in place does not have the stated SHA-256")
     await api.core.survey.precede_save(version.rpartition(":")[0], terms.guests)
     cluster, now = api.core.catalog.cluster, time_of_save(api.state, version, api.core.now())
     member = site.name if site and not site.removed else ""
@@ -91,7 +101,7 @@ async def save_new(
     claim = replace(claim, published_from=without_secrets(body.published_from or ""))
     if base:
         bases = {patch.path: patch.bases for patch in body.patches}
-        with_delta = replace(claim, delta=delta_of(manifest, base, await origin.entries(patches), bases))
+        with_delta = replace(claim, delta=delta_of(manifest, base, patch_files, bases))
         if len(msgpack.encode(with_delta.to_save(body.warm))) <= MAX_COMMIT_BYTES:
             claim = with_delta
     await _refuse_as_the_leader_would(api, claim.to_save(body.warm), key)

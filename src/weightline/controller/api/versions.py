@@ -143,7 +143,9 @@ async def get_version(api: Api, version: str, query: LatestQuery, request: web.R
 
 
 @routes(f"PUT {_VERSION}", "admin", Lane.LONG, also=("publish",))
-async def save_version(api: Api, version: str, body: views.VersionBody, key: str | None) -> VersionView:
+async def save_version(
+    api: Api, version: str, body: views.VersionBody, key: str | None, viewer: Viewer = WHOLE_FLEET
+) -> VersionView:
     """Commit the manifest of files that are already at the origin. A name never takes other bytes."""
     files = sorted((file.path, file.bytes, file.sha256) for file in body.files)
     check_files(version, files)
@@ -185,7 +187,7 @@ async def save_version(api: Api, version: str, body: views.VersionBody, key: str
         is_first = not api.state.versions
         try:
             with api.core.promotion.one_origin():
-                await save_new(api, version, files, body, terms, key)
+                await save_new(api, version, files, body, terms, key, viewer.team)
         except WeightlineError as error:
             # A file is missing. Once it has been uploaded, a late copy of this call must not be saved.
             if key and error.reason.code is Code.CONFLICT:
