@@ -59,7 +59,7 @@ async def question(core: Basics, bucket: Bucket, clusters: Collection[str]) -> S
 async def give_up_on_silent(core: Basics, bucket: Bucket, roll: Roll) -> None:
     """Their records count as they are, until they are at work again."""
     for cluster in sorted(roll.facts[ASKED]):
-        if (asked := _open(roll.facts, cluster)) and 0 < min(asked).at <= core.now() - PATIENCE_S + 1:
+        if (asked := _open(roll.facts, cluster)) and 0 < min(asked).at <= core.now() - PATIENCE_S / 2:
             await _put(core, bucket, cluster, 0)
 
 
