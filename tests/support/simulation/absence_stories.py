@@ -161,10 +161,11 @@ async def a_consent_outlasts_a_restore_from_before_it(w: Absences) -> None:
 
 
 @story
-async def a_consent_ends_once_its_asker_is_removed(w: Absences) -> None:
-    name = await w.publish_one(guests=[GUEST])
+async def a_rules_consent_ends_once_its_asker_is_removed(w: Absences) -> None:
+    name, _ = await w.publish_one(guests=[GUEST]), await w.publish_one()
     await w.away(w.e)
-    await w.stays(name)
+    await w.retain(w.b, 1)
+    await w._until(lambda: not (w.c.state.consents and w.g.state.consents) and "no consent")
     w.b.kill()
     await w.fleet.remove("b", by="a")
     await asyncio.sleep(QUIET_S)
