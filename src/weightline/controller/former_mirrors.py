@@ -36,8 +36,8 @@ async def keep_closing_former_mirrors(core: Basics) -> None:
             former = {store: each for store, each in found.items() if each.token == token_mark(store)}
             core.origin_tokens.tell_too(former)
             if core.sites.home.leads and not (core.catalog.recovering or core.recovery.is_drill):
-                work = {store: partial(_close, core, store, each) for store, each in former.items()}
-                await tasks.run({**work, **{each: partial(_reopen, each) for each in used}}, wait_s=0)
+                await tasks.run({each: partial(_reopen, each) for each in used}, wait_s=0)
+                await tasks.run({each: partial(_close, core, each, former[each]) for each in former}, 0)
 
 
 async def _close(core: Basics, store: Origin, former: FormerMirror) -> None:
