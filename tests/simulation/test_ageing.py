@@ -26,6 +26,7 @@ CAPPED = {
     "the log's capacity": ["* EventLog._events*"],
     "MAX_RELEASES": ["* FaultyMachines._releases"],
     "DETACHES_KEPT": ["* Recovery.*.detached*"],
+    "UNPACKED_AT_ONCE": ["* PackedManifest._unpacked.files"],
     "_REMEMBERED_VERSIONS": ["* Startups._seconds*"],
     "a loop that the simulation does not run": ["* LostNames._unnoted*"],
 }
