@@ -51,11 +51,14 @@ class CatalogImage:
 
     async def _follow(self, etcd: Etcd) -> None:
         """Loads, then watches. Ends by raising UnavailableError."""
+
+        async def load() -> None:
+            async with etcd.image_load:
+                await self._load(etcd, first)
+
         try:
             first = await staging.finish(etcd)
-            async with aclosing(
-                _behind(lambda: self._load(etcd, first), watch_revisions(etcd, first))
-            ) as later:
+            async with aclosing(_behind(load, watch_revisions(etcd, first))) as later:
                 async for revision, events in later:
                     fence, changes = await self._decode(revision, events)
                     if revision > self.revision:

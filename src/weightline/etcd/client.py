@@ -81,6 +81,8 @@ class Etcd:
         """How much of the member's file was in use when it was last asked."""
         self.being_read: Counter[int] = Counter()
         """The revisions that are being read page by page, which should not be compacted meanwhile."""
+        self.image_load = asyncio.Lock()
+        """Held while the image is being loaded. Clients wait for that, so a read of everything gives way."""
         self.leader = (0, 0)
         """The Raft leader's id and term, as last seen."""
         self.stretch = 1.0
@@ -216,6 +218,8 @@ class Etcd:
     async def checked_pairs(self, revision: int) -> AsyncIterator[list[tuple[bytes, bytes]]]:
         """Every key and value. Raises DamagedError."""
         async for page in self.pages(codec.ALL_KEYS, revision):
+            async with self.image_load:
+                pass
             async for part in slices(page):
                 pairs = [(pair.key, pair.value) for pair in part]
                 with self.noting_damage():

@@ -1,11 +1,15 @@
 """However many keys the catalog has, all are counted, and no request makes etcd go over all of them."""
 
+import asyncio
 from pathlib import Path
 
 import pytest
 
 from tests.support.catalog.replicas import running_replicas
+from weightline.catalog.image import CatalogImage
 from weightline.etcd import census, client, codec
+from weightline.records.manifests import Manifest
+from weightline.records.versions import Version
 
 
 async def fill(etcd: client.Etcd, keys: list[bytes]) -> int:
@@ -57,3 +61,17 @@ async def test_the_census_of_a_large_catalog_counts_every_key_in_slices(
         counts = counts_of(etcd, monkeypatch, revision)
         await census.take_census(etcd, revision)
         assert max(counts) <= 300 and len(taken.counts) < 30
+
+
+async def test_a_check_of_every_value_gives_way_to_the_load_of_an_image(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async with running_replicas(tmp_path, 1) as replicas:
+        await replicas.write(*(Version(f"m:{n}", Manifest(1, f"m:{n}", ()), 1, 0.0) for n in range(3_000)))
+        etcd, image = replicas.catalogs["c0"].connection(), CatalogImage()
+        following = asyncio.create_task(image._follow(etcd))
+        while not (etcd.being_read or image.loaded):
+            await asyncio.sleep(0)
+        checked_meanwhile = [not image.loaded async for _ in etcd.checked_pairs(0)]
+        following.cancel()
+        assert len(checked_meanwhile) > 90 and not any(checked_meanwhile)
