@@ -69,6 +69,7 @@ class MemoryEtcd(Etcd):
         self.revision = revision
         self.closed = self.damaged = False
         self.used_bytes = 0
+        self.image_load = asyncio.Lock()
         self.kv = SimpleNamespace(Range=self._range, Txn=self._transact)
 
     async def call(self, method: Callable[..., Awaitable[Any]], request: Any, timeout_s: float = 1.0) -> Any:
