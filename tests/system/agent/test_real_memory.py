@@ -29,7 +29,7 @@ from weightline.agent.launcher.private_copy import PrivateCopy
 from weightline.agent.store.directory import Directory
 from weightline.agent.store.disk import Disk
 from weightline.agent.store.flushing import Flush
-from weightline.agent.store.mapper import PROCESS_NAME
+from weightline.agent.store.mapper import PROCESS_NAME, TWIN_NAME
 from weightline.client import State
 from weightline.common.chunks import digest_of, hash_chunks
 from weightline.policy.agent.actions import BeginFlush
@@ -362,3 +362,9 @@ def test_a_failed_write_of_a_shared_file_fails_each_copys_flush_until_it_is_writ
             flush_second.run()
         second.write_bytes(content)
         flush_second.run()
+
+
+def test_both_lockers_are_started_by_a_fetch_so_that_no_launch_waits_for_one(machine):
+    agent = psutil.Process(machine.cluster.processes().own("m0").pid)
+    machine.client.warm("m:1", 1)
+    eventually(lambda: {PROCESS_NAME, TWIN_NAME} <= {child.name() for child in agent.children()})

@@ -146,9 +146,8 @@ class Filling:
                 0.0 if self.order.recipe else self._transfers.context.inbound.least_s(self._wanted_bytes)
             )
             delay_s = max(START_MAPPER_AFTER_S, random.uniform(0, fetch_s / 2))
-            asyncio.get_running_loop().call_later(
-                delay_s, try_to_start, "memory", self._residency.start_mapper
-            )
+            start_mapper = partial(self._residency.start_mapper, with_twin=self._takes_direct_writes)
+            asyncio.get_running_loop().call_later(delay_s, try_to_start, "memory", start_mapper)
         chunk_lists = await fetch.wait()
         if self.head_start:
             await self.head_start.wait()

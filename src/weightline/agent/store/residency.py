@@ -390,10 +390,12 @@ class Residency:
                     file.mapped.drop()
         return proven
 
-    def start_mapper(self) -> None:
-        """So that `adopt` need not wait for it. It blocks."""
+    def start_mapper(self, with_twin: bool) -> None:
+        """So that neither `adopt` nor the launch's lock has to wait for a process. It blocks."""
         with suppress(OSError):
             self.new_place()
+            if with_twin:
+                self.new_place(TWIN_NAME)
 
     def new_place(self, name: str = PROCESS_NAME) -> tuple[Mapper, int]:
         """The mapper, which is started if need be, and a number that it has never seen. Raises OSError."""
