@@ -284,11 +284,13 @@ class Bucket:
     async def sizes(self, folder: str) -> dict[str, int]:
         return {meta["path"]: meta["size"] async for page in self.pages(folder) for meta in page}
 
-    async def put(self, key: str, data: Buffer) -> str | None:
-        """Returns the object's ETag."""
+    async def put(self, key: str, data: Buffer, patiently: bool = False) -> str | None:
+        """Returns the object's ETag. `patiently` gives it as long as a part of an upload has."""
 
         async def put() -> str | None:
-            return (await (await self._open_to_write()).put_async(key, data, use_multipart=False))["e_tag"]
+            store = await self._open_to_write()
+            store = self._store_for_parts(1) if patiently else store
+            return (await store.put_async(key, data, use_multipart=False))["e_tag"]
 
         return await self._call(put, uploading=True)
 
@@ -309,11 +311,8 @@ class Bucket:
 
         with _as_passing(), self._errors(uploading=True):
             await self._open_to_write()
-            scale = max(part_bytes // _USUAL_PART_BYTES, 1)
-            if scale not in self._part_stores:
-                self._part_stores[scale] = self._connect(self.access.options, scale)
             upload = asyncio.ensure_future(
-                self._part_stores[scale].put_async(
+                self._store_for_parts(max(part_bytes // _USUAL_PART_BYTES, 1)).put_async(
                     key, until_cancelled(), chunk_size=part_bytes, max_concurrency=width
                 )
             )
@@ -329,6 +328,11 @@ class Bucket:
                 if not (is_all_sent and (joined := await self._joined(key, sent_bytes, error))):
                     raise
                 return joined["e_tag"]
+
+    def _store_for_parts(self, scale: int) -> "ObjectStore":
+        if scale not in self._part_stores:
+            self._part_stores[scale] = self._connect(self.access.options, scale)
+        return self._part_stores[scale]
 
     async def _joined(self, key: str, size: int, error: Exception) -> "ObjectMeta | None":
         """A store may be silent for minutes while it joins the parts, and refuses to do it a second time."""

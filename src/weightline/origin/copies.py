@@ -1,5 +1,6 @@
 """Finding the stored copies of files, and checking that they are whole."""
 
+import time
 from bisect import bisect_right
 from collections.abc import Collection
 from contextlib import suppress
@@ -11,18 +12,19 @@ import msgspec
 
 from weightline.origin import layout
 from weightline.origin.bucket import PAGE_KEYS, Bucket, Gone
+from weightline.origin.checks import ASK_AGAIN_S, FILES_A_LOOK
 from weightline.origin.errors import Denied, right_named_in
 from weightline.origin.layout import FILES, FORMAT, Kind, ObjectLink, Record, StoredCopy, copies_in, data_key
 from weightline.origin.listing import exists, is_beyond, just_before, whole_pages
 from weightline.origin.tasks import SharedCalls, in_parallel
-from weightline.records.reasons import WeightlineError
+from weightline.records.reasons import Code, WeightlineError
 
 if TYPE_CHECKING:
     from obstore import ObjectMeta
 
 LIST = f"{FILES}/list/"
 """With SHA-256s after it, the own origin answers with the sizes of all objects in those files' folders."""
-_FEW_FILES, _LEAST_A_PAGE = 48, 8
+_FEW_FILES, _LEAST_A_PAGE, _LISTS_AT_ONCE = 48, 8, 4
 _WITNESSES = 4
 """So many other objects of a bucket are tried, to tell a denied object from a denied bucket."""
 
@@ -42,6 +44,7 @@ class Copies:
         """A team's pass sees a file only in a listing that names its hash."""
         self._bucket = bucket
         self._may_skim = may_skim
+        self._lacks_list_until = 0.0
         self._linked_buckets: dict[tuple[object, ...], Bucket] = {}
         self._links: dict[str, ObjectLink | None] = {}
         self._shared_record = SharedCalls(self.record)
@@ -52,14 +55,34 @@ class Copies:
         Unless `surely` is off, it raises where it cannot show that a hash has none.
         """
         wanted = unsettled = sorted(set(hashes))
-        listings: list[dict[str, int]] = []
-        if len(wanted) <= _FEW_FILES or not self._may_skim or await self._are_far_apart(wanted):
+        if listings := await self._ask_own_origin(wanted) if wanted[1:] else []:
+            unsettled = []
+        elif len(wanted) <= _FEW_FILES or not self._may_skim or await self._are_far_apart(wanted):
             listings = await in_parallel(lambda sha256: self._bucket.sizes(f"{FILES}/{sha256}"), wanted)
             unsettled = [one for one, sizes in zip(wanted, listings, strict=True) if surely and not sizes]
+            if sure := await self._ask_own_origin(unsettled):
+                listings, unsettled = sure + listings, []
         lanes = [list(lane) for _, lane in groupby(unsettled, key=partial(bisect_right, "48c"))]
         listings += await in_parallel(self._skim, lanes)
         found = copies_in({key: size for sizes in listings for key, size in sizes.items()})
         return {sha256: found.get(sha256, []) for sha256 in wanted}
+
+    async def _ask_own_origin(self, wanted: list[str]) -> list[dict[str, int]]:
+        """Nothing if the store has no such call. No gateway's page can pass for its answer."""
+
+        async def ask(first: int) -> dict[str, int]:
+            answer = await self._bucket.call(LIST + "".join(wanted[first : first + FILES_A_LOOK]))
+            return msgspec.msgpack.decode(answer, type=dict[str, int])
+
+        try:
+            if self._bucket.is_own and time.monotonic() >= self._lacks_list_until:
+                return await in_parallel(ask, range(0, len(wanted), FILES_A_LOOK), _LISTS_AT_ONCE)
+        except Gone:
+            self._lacks_list_until = time.monotonic() + ASK_AGAIN_S
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            message = f"cannot use {self._bucket.access.url}: a gateway answers with a page of its own"
+            raise WeightlineError(Code.ORIGIN_UNAVAILABLE, message) from None
+        return []
 
     async def _are_far_apart(self, wanted: list[str]) -> bool:
         """Whether a page of a listing passes so few of them that a look at each costs less."""

@@ -111,7 +111,10 @@ class Examiner:
         `known` is the damage on record, by SHA-256. A close read skips what is in `proved`, and adds to it.
         """
         distinct = {file.sha256: file for file in reversed(files) if file.bytes}
-        ask, seen = Ask(haste), await self.checks.look({*distinct}) if closely and distinct else None
+        ask, seen = (
+            Ask(haste),
+            await self.checks.look({*distinct}) if (closely or known) and distinct else None,
+        )
         try:
             found, intact = seen or (await self._copies.find(distinct), {})
         except Gone:
@@ -199,8 +202,11 @@ class Examiner:
             place, is_suspect = await self._copies.place(copy), copy.unfit or doubted
             reads_right = partial(self._reads_right, copy, place, proved, how.ask)
             read &= not (how.closely and place.bucket.checks_itself)
+            if copy.key in how.intact and copy.kind is Kind.INLINE:  # That look has read all of it.
+                self._read_wrong.discard(copy.id)
+                return True
             if copy.key in how.intact and not is_suspect:
-                return copy.kind is Kind.INLINE or not read or await reads_right((how.intact[copy.key], None))
+                return not read or await reads_right((how.intact[copy.key], None))
             if copy.kind is Kind.INLINE and (read or how.closely) and not is_suspect:
                 return await self._reads_right(copy, place, set(), how.ask)
             served = asyncio.ensure_future(self._check_served(copy, place))

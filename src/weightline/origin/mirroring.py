@@ -5,16 +5,19 @@ mark. A purge leaves that mark before it looks for objects, so whichever comes s
 """
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
+from weakref import WeakKeyDictionary
 
 from msgspec import msgpack
 
 from weightline.common.chunks import HASH_BYTES, MAX_CHUNK_BYTES, Buffer, digest_of, hash_chunks
 from weightline.origin import layout
 from weightline.origin.bucket import Gone
-from weightline.origin.checks import Haste
+from weightline.origin.checks import Checks, Haste
+from weightline.origin.errors import TooSlow
 from weightline.origin.examiner import Examiner
 from weightline.origin.layout import Claim, Kind, Record, StoredCopy
 from weightline.origin.listing import exists, leave_witness, whole_sizes
@@ -34,6 +37,29 @@ Source = Callable[[FileEntry, int, int], Awaitable[Buffer]]
 PART_BYTES = 8 * 1024 * 1024
 _MAX_PARTS = 9_000
 _FILES_AT_ONCE, _PARTS_AT_ONCE = 4, 4
+_SENDING_BYTES = 128 * 1024 * 1024
+"""The parts of a huge file are larger, so fewer of them are sent at once."""
+_LOOKED_UP_TOGETHER = 512
+_NARROW_S = 600.0
+
+
+class _Link:
+    """The way to a store. Uploads that time out together have shown it to be narrow, and go one by one."""
+
+    def __init__(self) -> None:
+        self._alone, self._narrow_until = asyncio.Lock(), 0.0
+
+    async def send(self, file: FileEntry, upload: Callable[[bool], Awaitable[None]]) -> None:
+        """`upload` hears whether the link is narrow."""
+        if time.monotonic() >= self._narrow_until or file.bytes <= file.chunk_bytes:
+            with suppress(TooSlow):
+                return await upload(False)
+            self._narrow_until = time.monotonic() + _NARROW_S
+        async with self._alone:
+            return await upload(True)
+
+
+_links = WeakKeyDictionary[Origin, _Link]()
 
 
 def files_of(claim: Claim) -> list[FileEntry]:
@@ -47,14 +73,16 @@ async def sound_copies(
     read: Collection[str] = (),
     on_read: Callable[[int], Awaitable[None]] | None = None,
     unmarked: set[Unmarked] | None = None,
+    surely: bool = True,
 ) -> dict[str, StoredCopy]:
     """By SHA-256. Sizes are compared, and those in `read` are hashed, which marks a damaged copy.
 
     It keeps in `unmarked` the damaged copies that it cannot mark, and tries again to mark those it is given.
+    With `surely` off, a gateway's page may pass for a store that lacks files.
     """
     known = set() if unmarked is None else unmarked
     found, examiner = (
-        await store.copies.find([file.sha256 for file in files]),
+        await store.copies.find([file.sha256 for file in files], surely or bool(known)),
         Examiner(store.bucket, store.copies, may_mark=False),
     )
     examiner.on_read, examiner.records_etags = on_read or examiner.on_read, True
@@ -94,9 +122,15 @@ async def hash_once(store: Origin, files: Sequence[FileEntry]) -> None:
     """Reads back the copies that have never been read, and leaves a mark beside each that is right."""
     copies = await sound_copies(store, files)
     unread = {sha256 for sha256, copy in copies.items() if not is_hashed(store, copy)}
+    # The own origin reads many files of one chunk in a single look.
+    small = {sha256 for sha256 in unread if copies[sha256].kind is Kind.INLINE}
+    intact = seen[1] if small and (seen := await Checks(store.bucket).look(small)) else {}
 
     async def read(file: FileEntry) -> None:
-        if copy := (await sound_copies(store, [file], unread)).get(file.sha256):
+        copy: StoredCopy | None = copies[file.sha256]
+        if copies[file.sha256].key not in intact:
+            copy = (await sound_copies(store, [file], unread)).get(file.sha256)
+        if copy:
             await store.bucket.put(copy.hashed_key(store.hashed_as), b"")
 
     await in_parallel(read, (file for file in files if file.sha256 in unread), _FILES_AT_ONCE)
@@ -118,7 +152,8 @@ async def copy_in(
     if not await store.hold_again(claim):
         return False
     files = files_of(claim)
-    sound, troubles = await sound_copies(store, files, unmarked={*unmarked}), list[WeightlineError]()
+    sound = await sound_copies(store, files, unmarked={*unmarked}, surely=False)
+    lacking, troubles = [file for file in files if file.sha256 not in sound], list[WeightlineError]()
 
     async def copy(file: FileEntry) -> None:
         try:
@@ -126,7 +161,12 @@ async def copy_in(
         except _NoSource as error:
             troubles.append(error)
 
-    await in_parallel(copy, (file for file in files if file.sha256 not in sound), _FILES_AT_ONCE)
+    for first in range(0, len(lacking), _LOOKED_UP_TOGETHER):
+        some = lacking[first : first + _LOOKED_UP_TOGETHER]
+        if stores and stores[0].bucket.is_own:
+            with suppress(Gone, WeightlineError):
+                await stores[0].expect_reads(some)
+        await in_parallel(copy, some, _FILES_AT_ONCE)
     if troubles:
         raise troubles[0]
     return True
@@ -142,14 +182,14 @@ async def _copy_file(
     """A store that gives wrong bytes has its copy examined, or it would go on counting as sound."""
     readers: dict[Source, Origin] = {partial(read_range, each): each for each in stores}
     sources, wrong = [*readers, *holders], set[Source]()
-    chunk_list, is_copied = None, False
+    chunk_list, is_copied, link = None, False, _links.get(store) or _links.setdefault(store, _Link())
     for each in stores:
         with suppress(WeightlineError):
             chunk_list = chunk_list or await each.chunk_list(file)
     # Without a chunk list only a whole file can be checked, so sources cannot make up for each other.
     for some in [sources] if chunk_list is not None else [[each] for each in sources]:
         with suppress(_NoSource):
-            await _upload(store, file, some, chunk_list, wrong)
+            await link.send(file, partial(_upload, store, file, some, chunk_list, wrong))
             is_copied = True
             break
     for source in (each for each in readers if each in wrong):
@@ -160,14 +200,19 @@ async def _copy_file(
 
 
 async def _upload(
-    store: Origin, file: FileEntry, sources: list[Source], chunk_list: bytes | None, wrong: set[Source]
+    store: Origin,
+    file: FileEntry,
+    sources: list[Source],
+    chunk_list: bytes | None,
+    wrong: set[Source],
+    is_narrow: bool,
 ) -> None:
     """It adds to `wrong` the sources that give bytes which the chunk list rules out."""
     part_bytes = max(PART_BYTES, (file.bytes // _MAX_PARTS // MAX_CHUNK_BYTES + 1) * MAX_CHUNK_BYTES)
     copy_id, hashes = layout.new_id(), bytearray()
 
     async def read(offset: int) -> tuple[Buffer, bytes] | None:
-        length, size = min(part_bytes, file.bytes - offset), file.chunk_bytes
+        length, size = min(PART_BYTES, file.bytes - offset), file.chunk_bytes
         at, right = offset // size * HASH_BYTES, dict[int, Buffer]()
         for source in [*sources]:
             with suppress(WeightlineError):
@@ -185,7 +230,7 @@ async def _upload(
         return None
 
     async def parts() -> AsyncIterator[Buffer]:
-        offsets = range(0, file.bytes, part_bytes)
+        offsets = range(0, file.bytes, PART_BYTES)
         for first in range(0, len(offsets), _PARTS_AT_ONCE):
             for part in await in_parallel(read, offsets[first : first + _PARTS_AT_ONCE]):
                 if part is None:
@@ -197,14 +242,15 @@ async def _upload(
 
     is_inline, key = file.bytes <= file.chunk_bytes, layout.data_key(copy_id)
     if file.bytes > part_bytes:
-        await store.bucket.put_parts(key, parts(), part_bytes, _PARTS_AT_ONCE)
+        width = 1 if is_narrow else max(1, min(_PARTS_AT_ONCE, _SENDING_BYTES // part_bytes))
+        await store.bucket.put_parts(key, parts(), part_bytes, width)
     else:
         data = b"".join([part async for part in parts()])
         if not is_inline:
-            await store.bucket.put(key, data)
+            await store.bucket.put(key, data, is_narrow)
     kind, stated = (Kind.INLINE, hashes.hex()) if is_inline else (Kind.STORED, file.digest)
     copy = StoredCopy(file.sha256, kind, copy_id, file.bytes, file.chunk_bytes, stated)
-    await store.bucket.put(copy.key, data if is_inline else msgpack.encode(Record(bytes(hashes))))
+    await store.bucket.put(copy.key, data if is_inline else msgpack.encode(Record(bytes(hashes))), is_narrow)
 
 
 def _no_source(file: FileEntry) -> _NoSource:

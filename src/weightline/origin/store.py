@@ -154,11 +154,21 @@ class Origin:
         """
         self._known_until = 0.0
 
-    async def _candidates(self, file: FileEntry) -> AsyncIterator[StoredCopy]:
-        """The copies seen lately, and then any others that a fresh look finds."""
+    async def expect_reads(self, files: Collection[FileEntry]) -> None:
+        """Looks small files up together, which their reads would otherwise do one by one."""
+        found = await self.copies.find([file.sha256 for file in files], surely=False)
+        self._remembered().update(
+            {f.digest: [c for c in found[f.sha256] if c.digest == f.digest] for f in files}
+        )
+
+    def _remembered(self) -> dict[str, list[StoredCopy]]:
         if time.monotonic() > self._known_until:
             self._known, self._known_until = {}, time.monotonic() + _REMEMBER_S
-        tried = self._known.get(file.digest, [])
+        return self._known
+
+    async def _candidates(self, file: FileEntry) -> AsyncIterator[StoredCopy]:
+        """The copies seen lately, and then any others that a fresh look finds."""
+        tried = self._remembered().get(file.digest, [])
         for copy in sorted(tried, key=self._last_failure):
             yield copy
         found = await self._look_up(file.sha256)

@@ -3,11 +3,9 @@
 import asyncio
 from contextlib import suppress
 from functools import partial
-from hashlib import sha256
 from typing import Any
 from unittest.mock import AsyncMock, patch
 
-from msgspec import msgpack
 from obstore.exceptions import GenericError
 
 from tests.support.simulation import store_stories
@@ -17,20 +15,19 @@ from tests.support.simulation.fleets import SimulatedSite
 from tests.support.simulation.mirrors import REGION, URL, WithMirror, _has
 from tests.support.simulation.names import SharedNames
 from tests.support.simulation.purge_stories import _cluster, _save
-from tests.support.simulation.storage import MemoryStore
 from tests.support.simulation.store_stories import Story, _copies, _save_in_both
-from weightline.common.chunks import digest_of, hash_chunks
+from tests.support.simulation.upkeep_stories import _publish, _take_files
 from weightline.controller import sweeping
 from weightline.controller.api import mirrors, starts, tokens, versions
 from weightline.controller.backups import Backups
 from weightline.controller.pass_holders import give_pass
-from weightline.origin import bucket, layout
+from weightline.origin import layout
 from weightline.origin.evidence import Evidence
 from weightline.records.commands import RecordStores
 from weightline.records.mirrors import Mirror, MirrorBody
 from weightline.records.reasons import WeightlineError
 from weightline.records.teams import TokenBody, hash_of
-from weightline.records.views import FileView, PatchBody, VersionBody
+from weightline.records.views import PatchBody
 
 STORIES: dict[str, Story] = {}
 FAULTS: dict[str, str] = {}
@@ -63,11 +60,6 @@ def tell(name: str) -> None:
     store_stories.tell(name, {name: with_a_prompt_mirror})
 
 
-async def _publish(site: SimulatedSite, name: str, *files: FileView, **terms: Any) -> None:
-    body = VersionBody(files, warm=0, **terms)
-    await site.insist(lambda core: versions.save_version(site.api_of(core), name, body, None))
-
-
 async def _publish_with_delta(world: WithMirror, site: SimulatedSite, **terms: Any) -> str:
     """Saves `m:2` as a delta from `base:1`, which admits no guest, and returns the delta's SHA-256."""
     await _save(world, site, "base:1")
@@ -85,10 +77,6 @@ async def _add(site: SimulatedSite) -> None:
 
 async def _remove(site: SimulatedSite, key: str | None = None) -> None:
     await site.call(lambda api: mirrors.remove_mirror(api, "mirror", key))
-
-
-def _take_files(store: MemoryStore) -> dict[str, bytes]:
-    return {key: store.objects.pop(key) for key in _copies(store)}
 
 
 @fails_since("a guest is sent the whole claim, with its delta")
@@ -251,54 +239,6 @@ async def an_added_mirrors_backups_can_be_listed_on_new_hosts(world: WithMirror,
     await asyncio.sleep(5)
     refusal = await _cause_of(_add(a))
     promise(not await _cause_of(a.call(listed)) and await a.call(listed), refusal)
-
-
-@fails_since("flagged versions are examined in turn, with a pause for each file")
-async def damage_is_cleared_soon_after_the_files_are_back(world: WithMirror, a: SimulatedSite) -> None:
-    def broken() -> list[str]:
-        return [name for name, each in a.state.versions.items() if each.origin_broken]
-
-    for tag in range(12):
-        await _publish(a, f"m:{tag}", *(world._upload(f"w{n}", b"%d %d" % (tag, n)) for n in range(40)))
-    files = _take_files(world.store)
-    await world._until(lambda: len(broken()) < 12 and "the loss is not found")
-    await asyncio.sleep(20)
-    world.store.objects |= files
-    await asyncio.sleep(40)
-    promise(not broken(), broken())
-
-
-def _upload_large(store: MemoryStore, path: str, content: bytes) -> FileView:
-    hashes, hashed, copy_id = hash_chunks(content, 2**20), sha256(content).hexdigest(), layout.new_id()
-    copy = layout.StoredCopy(hashed, layout.Kind.STORED, copy_id, len(content), 2**20, digest_of(hashes))
-    store.objects |= {layout.data_key(copy_id): content, copy.key: msgpack.encode(layout.Record(hashes))}
-    return FileView(path, len(content), hashed)
-
-
-def _narrow(store: MemoryStore, bytes_per_s: float) -> None:
-    """Uploads share the link, and obstore gives one up if no answer has come within a node's limit."""
-    put, sending = store.put_async, [0]
-
-    async def put_slowly(key: str, data: bytes, **more: Any) -> Any:
-        left, sending[0] = len(data), sending[0] + 1
-        try:
-            async with asyncio.timeout(bucket._NODE_SILENCE_S):
-                while (left := left - 0.05 * bytes_per_s / sending[0]) > 0:
-                    await asyncio.sleep(0.05)
-        finally:
-            sending[0] -= 1
-        return await put(key, data, **more)
-
-    store.put_async = put_slowly
-
-
-@fails_since("the copier always sends four files at once, and they time out together")
-async def a_mirror_is_filled_over_a_slow_link(world: WithMirror, a: SimulatedSite) -> None:
-    await _publish(a, "m:1", *(_upload_large(world.store, f"w{n}", bytes([n]) * 8_000_000) for n in range(4)))
-    _narrow(world.mirror, 4e6)
-    await world._add_mirror(a)
-    await asyncio.sleep(60)
-    promise((await _view(a, "m:1")).mirrored, a.leader.core.mirrors.notices())
 
 
 @fails_since("one request that uses up its tries fails the check of all files, and the next begins anew")

@@ -6,11 +6,15 @@ Any controller examines on request, and the leader also goes through all version
 """
 
 import asyncio
+import heapq
 import logging
+import math
 import random
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
 from functools import lru_cache
 from itertools import islice
+from operator import attrgetter
 
 from weightline.catalog.catalog import Catalog
 from weightline.controller.sessions.file_users import FileUsers
@@ -46,6 +50,11 @@ VERIFY_AT_ONCE = 8
 VERIFY_GIVES_UP = 16
 """If so many versions have failed and none has been checked, the origin itself is taken to be away."""
 MOST_NOTICES = 5
+FOLLOWED_AT_ONCE, SURVEYED_AT_ONCE, SURVEY_BATCH = 64, 16, 512
+"""More versions than the first are left to the survey, so that they hold up none that is due later."""
+MOST_CHANGED_FILES = 100_000
+"""It is cheaper to examine every version than to keep more, and find out who shares them."""
+SAMPLED_BROKEN = 3
 
 _Findings = tuple[dict[str, list[Damage]], WeightlineError | None, int]
 """The damage by version, why some versions were not checked, and how many had only their sizes checked."""
@@ -87,13 +96,18 @@ class Audit:
         self._submit = submit
         self._leads = leads
         self._now = now
-        self._broken: set[str] = set()
+        self._broken: dict[str, None] = {}
         self._damage: dict[str, dict[str, Damage]] = {}
         """What is on record for those, by SHA-256 and then by version."""
         self._due: set[str] = set()
         """Versions that the leader examines at once."""
         self._changed_files: set[str] = set()
         """SHA-256s that one version has lost or regained, and that others may share."""
+        self._to_survey: dict[str, None] = {}
+        self._surveying: set[str] = set()
+        self._to_revisit: dict[str, None] = {}
+        """Versions whose record the survey has changed. All else about them waits until it has ended."""
+        self._changed_in_survey: set[str] = set()
         self._marks_due = False
         self._heeded: set[tuple[str, str]] = set()
         """The machines or sites, and the SHA-256s, of the findings that have been looked into."""
@@ -107,6 +121,8 @@ class Audit:
         async with asyncio.TaskGroup() as tasks:
             for step in (
                 self._follow_up,
+                self._survey,
+                self._sample_broken,
                 self._follow_marks,
                 self._heed_agents,
                 lambda: self._go_round(lambda: {*self._cached(), *self._uncached(UNCACHED_A_ROUND)}),
@@ -123,19 +139,26 @@ class Audit:
                     self._due.update(self._held_on([new.name]))
             elif isinstance(version := new or old, Version):
                 before = old.damage if isinstance(old, Version) else ()
-                self._changed_files.update(each.sha256 for each in {*before} ^ {*version.damage})
-                if version.damage != before and MAX_DAMAGE in (len(before), len(version.damage)):
-                    self._changed_files.update(file.sha256 for file in version.manifest.files)
+                is_surveyed = version.name in self._surveying and version.damage != before
+                changed = self._changed_in_survey if is_surveyed else self._changed_files
+                if version.damage != before and len(changed) <= MOST_CHANGED_FILES:
+                    changed.update(each.sha256 for each in {*before} ^ {*version.damage})
+                    if MAX_DAMAGE in (len(before), len(version.damage)):
+                        changed.update(file.sha256 for file in version.manifest.files)
                 for each in before:
                     self._damage.get(each.sha256, {}).pop(version.name, None)
+                    if not self._damage.get(each.sha256, True):
+                        del self._damage[each.sha256]
+                if is_surveyed:
+                    self._to_revisit[version.name] = None
                 if new and version.origin_broken and not version.purged:
                     for each in version.damage:
                         self._damage.setdefault(each.sha256, {})[version.name] = each
-                    if version.name not in self._broken or version.damage != before:
+                    if not is_surveyed and (version.name not in self._broken or version.damage != before):
                         self._due.add(version.name)
-                    self._broken.add(version.name)
+                    self._broken[version.name] = None
                 else:
-                    self._broken.discard(version.name)
+                    self._broken.pop(version.name, None)
 
     def recall_marks(self) -> None:
         """A restore drops the damage that was found since the backup, but the origin has its marks."""
@@ -146,11 +169,11 @@ class Audit:
 
     def broken(self) -> list[Version]:
         versions = self._catalog.state.versions
-        return [versions[name] for name in sorted(self._broken) if name in versions]
+        return [versions[name] for name in self._broken if name in versions]
 
     def notices(self) -> list[str]:
-        broken = self.broken()
-        notices = [self.describe(version.name, version.damage) for version in broken[:MOST_NOTICES]]
+        first = heapq.nsmallest(MOST_NOTICES, broken := self.broken(), key=attrgetter("name"))
+        notices = [self.describe(version.name, version.damage) for version in first]
         if more := len(broken) - len(notices):
             notices.append(
                 f"{more} more versions are damaged at the origin; `weightline versions` shows them"
@@ -205,7 +228,7 @@ class Audit:
             await self._record(version, unfinished.damage, {*unseen, *unfinished.unknown})
             raise
         await self._record(version, damage, unseen)
-        if not only:
+        if not (only or (name in self._surveying and name in self._to_revisit)):
             await self.mend_record(version)
         return damage
 
@@ -242,7 +265,9 @@ class Audit:
             async with asyncio.timeout(SAVE_WAITS_S):
                 state, origin = self._catalog.state, self._stores.origin.hashed_as
                 unmarked = {name: each.unmarked for name, each in state.stored.items() if each.unmarked}
-                for name in sorted(self._broken.union(unmarked)):
+                hints = set(map(hash, hashes))
+                broken = (each.name for each in self.broken() if each.packed.may_have(hints))
+                for name in sorted({*broken, *unmarked}):
                     read = {sha256 for store, sha256, _ in unmarked.get(name, ()) if store == origin}
                     version = state.versions.get(name)
                     if version is None or not (suspects := (_suspects(version).keys() | read) & {*hashes}):
@@ -351,17 +376,61 @@ class Audit:
     async def _follow_up(self) -> None:
         if changed := self._changed_files:
             self._changed_files = set()
-            self._due.update(await self._having(changed))
-        due, self._due = self._due, set()
-        for name in sorted(due):
-            before = self._catalog.state.versions.get(name)
-            damage = await self._try(name)
-            if damage is None:
-                self._due.add(name)
-            elif damage and before and not all(each.marked for each in before.damage):
-                self._to_read.put_nowait(name)
-        if self._due & due:
+            self._due.update(await self._concerned_by(changed))
+        due, self._due = sorted(self._due), set()
+        if len(due) > FOLLOWED_AT_ONCE:
+            holders = self._catalog.state.holders  # Their machines must be told to keep them.
+            self._to_survey |= dict.fromkeys(sorted(due, key=lambda name: not holders.get(name)))
+            return
+        failed = [name for name in due if not await self._follow(name)]
+        self._due.update(failed)
+        if failed:
             await asyncio.sleep(RETRY_S)
+
+    async def _concerned_by(self, changed: set[str]) -> list[str]:
+        is_whole = len(changed) <= MOST_CHANGED_FILES
+        return await self._having(changed) if is_whole else self._unpurged(self._catalog.state.versions)
+
+    async def _follow(self, name: str) -> bool:
+        before = self._catalog.state.versions.get(name)
+        damage = await self._try(name)
+        if damage and before and not all(each.marked for each in before.damage):
+            self._to_read.put_nowait(name)
+        return damage is not None
+
+    async def _survey(self) -> None:
+        """Puts the catalog right about many versions, and only then mends their records at the origin."""
+
+        async def examine(name: str) -> bool:
+            self._surveying.add(name)
+            try:
+                return await self._follow(name)
+            finally:
+                self._surveying.discard(name)
+
+        while self._leads():
+            if not self._to_survey and (changed := self._changed_in_survey):
+                self._changed_in_survey = set()
+                self._to_revisit |= dict.fromkeys(await self._concerned_by(changed))
+            if not (queue := self._to_survey or self._to_revisit):
+                return
+            for name in (names := list(islice(queue, SURVEY_BATCH))):
+                del queue[name]
+            width = math.ceil(SURVEYED_AT_ONCE / crowding(self._catalog.state.sites))
+            done = await in_parallel(examine, names, width)
+            self._due.update(name for name, is_done in zip(names, done, strict=True) if not is_done)
+            if not any(done):
+                await asyncio.sleep(RETRY_S)
+
+    async def _sample_broken(self) -> None:
+        """An origin that has its files back has many, so a few show it."""
+        await asyncio.sleep(ROUND_PAUSE_S)
+        broken = [each for each in self.broken() if each.damage and not each.barred]
+        for version in random.sample(broken, min(SAMPLED_BROKEN, len(broken))):
+            with suppress(WeightlineError):
+                if not await self.examine(version.name, only=[random.choice(version.damage).sha256]):
+                    return self._due.update(self._broken)
+        return None
 
     async def _follow_marks(self) -> None:
         if self._marks_due and not (self._catalog.recovering or is_guest(self._catalog.state.sites)):

@@ -46,8 +46,8 @@ class Scrub:
             with suppress(Gone, WeightlineError):
                 if await self._lacks_a_file(name) and self._should_be_whole(name):
                     log.warning("a store has lost a file of %s, so all versions are being checked", name)
-                    for each in (name, *names):
-                        self._upkeep.suspect(each, ())
+                    self._upkeep.suspect(name, ())
+                    self._upkeep.suspect_all(names)
                     return self._core.audit.examine_soon(names)
         return None
 

@@ -7,7 +7,7 @@ other may both do it, which costs only a second copy.
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 from itertools import islice
 
@@ -17,6 +17,7 @@ from weightline.catalog.archive import with_files
 from weightline.common.chunks import Buffer
 from weightline.common.waiting import within
 from weightline.controller.basics import Basics
+from weightline.controller.leader.full_stores import FullStores
 from weightline.controller.mirrors import Mirrors
 from weightline.controller.other_users import prepare_clearing
 from weightline.controller.sessions.file_users import FileUsers
@@ -47,7 +48,9 @@ from weightline.sites.calls import Call
 POLL_S, IDLE_POLL_S = 0.2, 1.0
 RETRY_S = 5.0
 BACK_OFF_S = 1.0, 300.0
-LOOKS_AT_ONCE = 8
+LOOKS_AT_ONCE, COPIES_AT_ONCE = 8, 8
+SMALL_BYTES = 8 * 1024 * 1024
+"""Larger versions are copied one at a time, which bounds the memory."""
 CALLER_WAITS_S = 5.0
 REPLICATION_S = 3600.0
 """A provider's replication has this long to bring a new version."""
@@ -80,12 +83,15 @@ class Upkeep:
         self._file_users = FileUsers(core.catalog)
         self._to_look: dict[str, set[str] | None] = {}
         """With the files under suspicion, or with None if the record of the site in charge will do."""
+        self._to_survey: dict[str, set[str] | None] = {}
+        """The same, for the looks at all versions, which give way to the others."""
         self._to_mend: dict[str, None] = {}
         self._to_fill: dict[str, None] = {}
         self._to_hash: dict[str, None] = {}
         self._waiting: dict[str, asyncio.TimerHandle] = {}
         self._waited_s: dict[str, float] = {}
         self._surveyed: object = None
+        self._full = FullStores(core.monotonic)
         core.sites.serve(LOOK, lambda _, asked: self._answer(asked))
 
     async def run(self, *further_steps: Callable[[], Awaitable[None]]) -> None:
@@ -110,6 +116,10 @@ class Upkeep:
     def suspect(self, name: str, hashes: Iterable[str]) -> None:
         if self._stores.mirrors:
             self._to_look[name] = {*(self._to_look.get(name) or ()), *hashes}
+
+    def suspect_all(self, names: Iterable[str]) -> None:
+        if self._stores.mirrors:
+            self._to_survey |= {name: set() for name in names}
 
     async def after_save(self, name: str) -> None:
         """So that the publisher hears whether it is mirrored. The leader looks in any case."""
@@ -183,9 +193,8 @@ class Upkeep:
                 # Held first, so that no other version's purge takes a file that has been seen.
                 if store.id != ORIGIN and not await store.hold_again(claim):
                     return False
-                copies = await sound_copies(
-                    store, files, () if store.id == ORIGIN else suspects, unmarked=damaged
-                )
+                read, is_counted_on = () if store.id == ORIGIN else suspects, (ORIGIN, *known.whole_in)
+                copies = await sound_copies(store, files, read, None, damaged, store.id in is_counted_on)
                 if len(copies) < len(files):
                     return False
                 if store.id != ORIGIN:
@@ -247,11 +256,16 @@ class Upkeep:
         if (
             occasion := (self._core.sites.home.term, present, self._mirrors.site_in_charge(()))
         ) != self._surveyed:
-            self._surveyed, self._waited_s = occasion, {}
+            self._surveyed, self._waited_s, self._full = occasion, {}, FullStores(self._core.monotonic)
             for name in self.names() if stores.mirrors else ():
                 if (known := state.stored.get(name)) is None or not self._is_settled(known):
-                    self._to_look.setdefault(name)
-        due = {name: self._to_look.pop(name) for name in list(islice(self._to_look, 32 * LOOKS_AT_ONCE))}
+                    self._to_survey.setdefault(name)
+        for stored in filter(None, map(state.stored.get, self._full.due())):
+            self._queue(stored)
+        due: dict[str, set[str] | None] = {}
+        for queue in (self._to_look, self._to_survey):
+            names = [name for name in islice(queue, 32 * LOOKS_AT_ONCE - len(due)) if name not in due]
+            due |= {name: queue.pop(name) for name in names}
 
         async def look(name: str) -> None:
             if timer := self._waiting.pop(name, None):
@@ -291,34 +305,58 @@ class Upkeep:
             )
 
     async def _work_on(self, queue: dict[str, None]) -> None:
-        while queue and self._core.sites.home.leads:
-            name = next(iter(queue))
-            try:
-                await (self.clear(name) if self.is_purged(name) else self._copy(name, queue is self._to_hash))
-            except (Gone, WeightlineError) as error:
-                log.info("cannot bring %s up to date in the stores: %s", name, error)
-            finally:
-                del queue[name]
-            if stored := self._catalog.state.stored.get(name):
-                is_to_hash = queue is not self._to_hash and not stored.wanting(self._mirrors.in_use)
-                self._queue(stored) if is_to_hash or self._is_settled(stored) else self._retry(name)
+        async def bring_up_to_date(name: str) -> None:
+            is_small = not self.is_purged(name) and 0 < self._known(name).bytes <= SMALL_BYTES
+            async with nullcontext() if is_small else alone:
+                if self._core.sites.home.leads:
+                    await self._take_from(queue, name)
 
-    async def _copy(self, name: str, only_hash: bool) -> None:
+        alone = asyncio.Lock()
+        while queue and self._core.sites.home.leads:
+            await in_parallel(bring_up_to_date, list(islice(queue, 32 * COPIES_AT_ONCE)), COPIES_AT_ONCE)
+
+    async def _take_from(self, queue: dict[str, None], name: str) -> None:
+        try:
+            if self.is_purged(name):
+                await self.clear(name)
+            elif queue is self._to_hash:
+                await self._copy(name, None)
+            else:
+                wanting = self._known(name).wanting(self._mirrors.in_use)
+                willing = [store for store in wanting if self._full.may_try(store, name)]
+                if wanting and not willing:
+                    return
+                await self._copy(name, willing)
+        except (Gone, WeightlineError) as error:
+            log.info("cannot bring %s up to date in the stores: %s", name, error)
+        finally:
+            del queue[name]
+        if stored := self._catalog.state.stored.get(name):
+            is_to_hash = queue is not self._to_hash and not stored.wanting(self._mirrors.in_use)
+            self._queue(stored) if is_to_hash or self._is_settled(stored) else self._retry(name)
+
+    async def _copy(self, name: str, into: Collection[str] | None) -> None:
+        """With no stores' ids it only hashes."""
         claim, known, problems = await self.claim_of(name), self._catalog.state.stored[name], list[str]()
         stores = self.stores_for(claim)
         is_new = self._core.now() < claim.at + REPLICATION_S
         for store in stores if may_hold(self._core.sites.me, claim.terms) else ():
             try:
                 self.require_present(store)
-                if only_hash:
+                if into is None:
                     await mirroring.hash_once(store, files_of(claim))
-                elif store.id in known.whole_in or (
+                elif store.id not in into or (
                     is_new and isinstance(store, MirrorStore) and store.record.replicated
                 ):
                     continue
                 elif not await self._copy_to(store, claim):
                     problems.append("another cluster has purged it")
+                else:
+                    self._full.note_taken(store.id)
             except (Gone, WeightlineError) as error:
+                is_refusal = isinstance(error, Gone) or error.reason.code is Code.ORIGIN_UNAVAILABLE
+                if is_refusal and store.id in (into or ()) and not self.is_away(store):
+                    self._full.note_refused(store.id, name)
                 problems.append(
                     f"{store.bucket.access.url} answers 404" if isinstance(error, Gone) else str(error)
                 )
