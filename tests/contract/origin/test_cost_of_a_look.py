@@ -62,6 +62,7 @@ async def test_the_versions_with_a_file_are_found_by_few_keys(crowded, tmp_path,
     assert len(listed) < 500
 
 
+@pytest.mark.usefixtures("either_listing")
 async def test_many_files_among_far_more_are_looked_up_one_by_one(tmp_path, monkeypatch):
     origin, hashes = configure_origin(tmp_path), [f"{number:05x}".ljust(64, "0") for number in range(20_000)]
     (objects := tmp_path / "disk/objects").mkdir(parents=True)

@@ -11,6 +11,7 @@ from tests.support.origin.purges import purge_and_sweep, sweep
 from tests.support.origin.stand_in import listing, noise, read_all, save, write_folder
 from weightline.controller.recovery import Recovery
 from weightline.origin import layout
+from weightline.origin.copies import LIST
 from weightline.origin.http_server import Reply
 from weightline.origin.listing import leave_witness
 from weightline.origin.server import StandIn
@@ -23,7 +24,7 @@ WEEK_ON = time.time() + 8 * 86_400
 
 
 @pytest.fixture(name="gateway")
-def gateway_fixture(monkeypatch):
+def gateway_fixture(monkeypatch, either_listing):
     """A list of rules. A request that one of them matches gets the page, with the status that it returns."""
     rules, answer = [], StandIn.answer
 
@@ -41,8 +42,8 @@ def listings_from(nth: int, count: float):
     seen = [-1]
 
     def rule(request):
-        seen[0] += "list-type" in request.query
-        return "list-type" in request.query and nth <= seen[0] < nth + count and 200
+        seen[0] += (is_listing := "list-type" in request.query or LIST in request.path)
+        return is_listing and nth <= seen[0] < nth + count and 200
 
     return rule
 

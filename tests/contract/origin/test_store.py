@@ -93,6 +93,7 @@ async def test_a_name_keeps_its_bytes_even_after_a_purge(origin, tmp_path):
     assert refusal.value.reason.code is Code.VERSION_CONFLICT
 
 
+@pytest.mark.usefixtures("either_listing")
 async def test_many_hashes_are_found_among_many_more(origin, tmp_path, monkeypatch):
     for module in ("bucket", "copies", "server"):
         monkeypatch.setattr(f"weightline.origin.{module}.PAGE_KEYS", 3)

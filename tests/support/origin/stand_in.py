@@ -103,6 +103,12 @@ def whole_reads_fixture(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(server, "HASH", "no key")
 
 
+@pytest.fixture(name="either_listing", params=["lists many files", "lists as a bucket does"])
+def either_listing_fixture(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    if request.param_index:
+        monkeypatch.setattr(server, "LIST", "no key")
+
+
 @contextmanager
 def origin_process(origin: StandInOrigin) -> Iterator[StandInOrigin]:
     """Entered again, it brings the same origin back on the same port."""
