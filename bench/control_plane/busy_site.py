@@ -23,17 +23,17 @@ from bench.control_plane.light_agent import Hardware
 from bench.control_plane.measuring import Figures, parse_options, profile, show, watch_silence, watch_usage
 from weightline.client import State
 from weightline.records.reasons import WeightlineError
+from weightline.records.views import Verified
 
 LEAST_BYTES, MOST_BYTES = 1_600_000, 28_000_000
 VERSIONS, DEPLOYMENTS, RESCALED = 400, 100, 30
 DEPLOYED_SHARE = 0.4
 STARTS_PER_S = 3
-WARM_UP_S, MEASURED_S = 15, 30
+WARM_UP_S, MEASURED_S = 8, 20
 
 
 class BusyFleet(Fleet):
     hardware = Hardware(760_000_000, 2_000_000, 200_000_000, read_bytes_per_s=2e8, launch_s=0.1)
-    has_mirror = True
 
     @staticmethod
     def size_of(rng: Random) -> int:
@@ -149,13 +149,14 @@ def calm(fleet: BusyFleet) -> Figures:
 
 
 def verify(fleet: BusyFleet) -> Figures:
-    """Of every machine."""
-    began = time.monotonic()
+    """Of every machine. The figures are of its first seconds, in which the machines read their copies."""
+    results: list[Verified] = []
+    call = threading.Thread(target=lambda: results.extend(fleet.client.verify()), daemon=True)
     with watch_usage(fleet) as usage, watch_silence(fleet) as silence:
-        results = [each for each in fleet.client.verify() if each.machine.startswith("m")]
-        took_s = round(time.monotonic() - began, 1)
+        call.start()
+        time.sleep(MEASURED_S)
     checked, unanswered = sum(len(r.checked) for r in results), sum(bool(r.reason) for r in results)
-    return {"took_s": took_s, "checked": checked, "unanswered": unanswered} | silence | usage
+    return {"has_ended": not call.is_alive(), "checked": checked, "unanswered": unanswered} | silence | usage
 
 
 def burst(fleet: BusyFleet, replicas: int = 300) -> Figures:

@@ -58,7 +58,6 @@ class Fleet:
     up_s: float = 0.0
     workers: list[BaseProcess] = field(default_factory=list)
     hardware: ClassVar[Hardware] = Hardware()
-    has_mirror: ClassVar[bool] = False
 
     @staticmethod
     def size_of(rng: Random) -> int:
@@ -182,8 +181,10 @@ def light_fleet(
     sizes = {f"model-{i // 10}:v{i % 10}": kind.size_of(rng) for i in range(versions)}
     cluster = LocalCluster(tempfile.mkdtemp(prefix="weightline-control-plane-"))
     workers: list[BaseProcess] = []
-    rates = {"link_bytes_per_s": kind.hardware.link_bytes_per_s, "origin_bytes_per_s": LINK_BYTES_PER_S}
-    cluster.up(machines=0, controllers=controllers, mirror=kind.has_mirror, **rates)
+    link = kind.hardware.link_bytes_per_s
+    cluster.up(
+        machines=0, controllers=controllers, link_bytes_per_s=link, origin_bytes_per_s=LINK_BYTES_PER_S
+    )
     try:
         with cluster.client() as client:
             fleet = kind(cluster, client, machines, sizes, rng, workers=workers)
