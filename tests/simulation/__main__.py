@@ -26,6 +26,7 @@ from tests.support.simulation.long_halts import simulate_long_halt
 from tests.support.simulation.losses import simulate_losses
 from tests.support.simulation.many_sites import simulate_many_sites
 from tests.support.simulation.memberships import simulate_memberships
+from tests.support.simulation.memory_first import simulate_memory_first
 from tests.support.simulation.mirrors import simulate_mirrors
 from tests.support.simulation.names import simulate_names
 from tests.support.simulation.priorities import simulate_priorities
@@ -79,6 +80,7 @@ def main() -> None:
         ("--teams", simulate_teams, "simulate sites that make teams, and make and revoke tokens"),
         ("--anywhere", simulate_anywhere, "simulate starts that any site may run, with a lying guest"),
         ("--losses", simulate_losses, "simulate custody on full disks, while the origin loses files"),
+        ("--memory-first", simulate_memory_first, "the same, with starts from memory while victims wait"),
         ("--rebuilds", simulate_rebuilds, "simulate releases that come as deltas, onto full disks"),
         ("--in-memory", simulate_in_memory, "simulate releases that live in memory alone"),
         ("--groups", simulate_groups, "simulate replicas of several machines, with faults at every step"),

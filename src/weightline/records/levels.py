@@ -15,6 +15,8 @@ VOTED_PROMOTIONS_LEVEL = 6
 """That of 0.10.0, from which the sites vote on a promotion."""
 OWN_BACKUPS_LEVEL = 6
 """From which the catalog lists the backups that it has taken."""
+MEMORY_FIRST_LEVEL = 6
+"""From which any version may have a copy in memory alone, which is then no custodian."""
 MIRRORS_LEVEL = 5
 """That of 0.9.0, which brought mirrors."""
 STANDBYS_LEVEL = 5

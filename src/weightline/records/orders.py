@@ -42,6 +42,8 @@ class Orders(Data, tag="orders"):
     """The `hub_source` of each version of the starts and their loads that has one."""
     shared_caches: dict[str, SharedCache] = {}
     """By the id of a start that has yet to run."""
+    format: int = 0
+    """The catalog's, which is a level that every controller has. Those of 0.9.0 do not say."""
 
     def wanted_by(self, start: Start) -> tuple[Wanted, ...]:
         """Every load of its server."""

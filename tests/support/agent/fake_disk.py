@@ -187,7 +187,7 @@ class FakeDisk:
     def _rename(self, step: actions.Rename) -> None:
         try:
             node, there = self._get(step.existing), self.find(step.path)
-            if isinstance(there, Folder) and there.content:
+            if isinstance(there, Folder) and there.content and there not in self._links:
                 raise FileExistsError(step.path)
             self._get(step.path.rpartition("/")[0]).content[step.path.rpartition("/")[2]] = node
             self._drop(step.existing)

@@ -74,8 +74,10 @@ class Cluster:
         racks: int = 1,
         cap_bytes: int = 1000 * MB,
         parts: Mapping[str, Parts] = {},
+        memory_bytes: int = 0,
     ) -> None:
         self.now, self.generation, self.revision = 1_000_000.0, 1, 1
+        self.memory_bytes, self.format = memory_bytes, LEVEL
         self.models = {manifest.version: manifest for manifest in models}
         self.lost: set[str] = set()
         """The digests that the origin lacks."""
@@ -109,6 +111,7 @@ class Cluster:
         for queue in (node.up, node.down, node.asked):
             queue.clear()
         node.orders_current_at, node.cut_at = -inf, inf
+        node.agent.memory_bytes = self.memory_bytes or node.agent.memory_bytes
         node.agent.restart()
         self.scheduler.set_presence(name, Presence.UNKNOWN, self.now)
         self.submit(commands.RegisterAgent(name, node.key, f"process{self._count}", 0, 0, node.spec))
@@ -287,6 +290,7 @@ class Cluster:
             due = partial(custody_for, self.state, name, self.generation, self._largest.bytes)
             node.custody = due() if anew or node.custody is None else node.custody
             orders = orders_for(self.state, machine, self.generation, self.revision, node.custody)
+            orders = replace(orders, format=self.format)
             self._send(name, orders, [version for start in orders.starts for version in start.spec.versions])
 
     def _send(self, name: str, message: events.Event, versions) -> None:

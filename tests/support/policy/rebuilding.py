@@ -58,14 +58,13 @@ class Releases(Cluster):
         memory_bytes: int = 0,
     ) -> None:
         """With `memory_bytes`, each machine has so much, and the releases may live in it."""
-        self.memory_bytes = memory_bytes
         self._kept: dict[str, tuple[str, ...]] = {}
         self.from_origin = Counter[str]()
         self._sources: dict[tuple[str, int, str], str] = {}
         self._unfed_since: dict[tuple[str, int, str], float] = {}
         self.wrong: set[str] = set()
         """The delta files that pass their own hashes, and yet give other bytes."""
-        super().__init__(machines, *others, cap_bytes=cap_bytes)
+        super().__init__(machines, *others, cap_bytes=cap_bytes, memory_bytes=memory_bytes)
         for base, target in pairwise([None, *map(release, range(count))]):
             delta = base and delta_between(base, target)
             terms = Terms(*(2, RANKS) * parts, in_memory=memory_bytes > 0)
@@ -82,8 +81,6 @@ class Releases(Cluster):
     def restart(self, name: str) -> None:
         self._sources = {key: each for key, each in self._sources.items() if key[0] != name}
         self._unfed_since = {key: each for key, each in self._unfed_since.items() if key[0] != name}
-        if self.memory_bytes:
-            self.nodes[name].agent.memory_bytes = self.memory_bytes
         self.note_kept(name)
         super().restart(name)
         if kept := self._kept.get(name):

@@ -50,7 +50,7 @@ ROT_SHOWS_S = RECENT_S + 5.0
 
 
 class World(Cluster):
-    def __init__(self, seed: int, in_parts: bool = False) -> None:
+    def __init__(self, seed: int, in_parts: bool = False, memory_bytes: int = 0) -> None:
         self.rng, self.counts = Random(seed), Counter[str]()
         super().__init__(
             self.rng.randint(2, 6),
@@ -58,6 +58,7 @@ class World(Cluster):
             racks=self.rng.randint(1, 4),
             cap_bytes=Random(f"cap {seed}").choice([1000, 780]) * MB,
             parts=PARTS if in_parts else {},
+            memory_bytes=memory_bytes,
         )
         self.guarded: set[str] = set()
         """Files that the origin has lacked ever since a machine had them whole, and that no fault has hit."""

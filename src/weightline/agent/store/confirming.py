@@ -19,6 +19,8 @@ from weightline.transfer.origin_reader import OriginReader
 
 CONTROLLER_S = 5.0
 REPORT_EVERY_S = 1.0
+FIRST_REPORT_S = 0.05
+"""A read that lasts longer is reported at once, so that a start need not wait for its end."""
 PAUSE_S = 3.0
 """A question that was out while this process stood still for so long is put again. Its answer may be old."""
 _NO_CONTROLLER = "no controller has asked a trusted site for this guest"
@@ -207,22 +209,27 @@ class Confirmations:
         before: int,
         hashing: threading.Event | None,
     ) -> tuple[str, ...]:
-        reading = hashing or threading.Event()
+        reading, loop = hashing or threading.Event(), asyncio.get_running_loop()
         ahead = order.ahead or (order.is_shared and self._would_download)
+
+        def report() -> None:
+            # A look at thousands of files is progress too.
+            count = self._checked_bytes() - before
+            if not (looking.done() or looking.cancelling()) and (count or reading.is_set()):
+                self._emit(Confirming(order.version, count, self._origin.ranges_proved(files)))
 
         def on_reading() -> None:
             if hashing and self._would_download:
                 raise _TakesADownload
             reading.set()
+            loop.call_soon_threadsafe(loop.call_later, FIRST_REPORT_S, report)
 
         looking = asyncio.create_task(
             self._origin.lost_among(files, read=not order.only_look, ahead=ahead, on_reading=on_reading)
         )
         try:
             while not (await asyncio.wait([looking], timeout=REPORT_EVERY_S))[0]:
-                # A look at thousands of files is progress too.
-                if (count := self._checked_bytes() - before) or reading.is_set():
-                    self._emit(Confirming(order.version, count, self._origin.ranges_proved(files)))
+                report()
             return looking.result()
         finally:
             looking.cancel()

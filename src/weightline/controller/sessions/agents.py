@@ -514,8 +514,8 @@ class AgentSessions:
             self._patient.pop(session, None)
             orders = orders_for(catalog.state, machine, catalog.generation, catalog.revision, session.custody)
             session.may_need_room = any(start.state is State.QUEUED for start in orders.starts)
-            if machine.deadline:
-                orders = replace(orders, deadline=machine.deadline.seen_from(self._clock.now()))
+            deadline = machine.deadline and machine.deadline.seen_from(self._clock.now())
+            orders = replace(orders, deadline=deadline, format=catalog.format)
             versions = {version for start in orders.starts for version in start.spec.versions}
             versions.update(start.reload.version for start in orders.starts if start.reload)
             versions.update(each.version for wanted in orders.attachments.values() for each in wanted)

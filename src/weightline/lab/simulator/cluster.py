@@ -163,7 +163,7 @@ class SimulatedCluster:
         self._unordered: dict[str, None] = {}
         self._reports: dict[str, Report] = {}
         self._unreported: dict[str, None] = {}
-        self._inventories: dict[str, tuple[str, ...]] = {}
+        self._inventories: dict[str, Inventory] = {}
         self._sequence = count(1)
         self._revision = 0
         self._undecided = False
@@ -546,12 +546,10 @@ class SimulatedCluster:
         self._unadvanced.pop(machine, None)
         if machine.name in self.offline:
             return
-        versions, store = machine.versions(), machine.store
-        if self._inventories.get(machine.name) != versions:
-            self._inventories[machine.name], self._undecided = versions, True
-            self._scheduler.hear(
-                Inventory(machine.name, 1, next(self._sequence), versions, ""), self._clock.now
-            )
+        inventory, store = machine.inventory(), machine.store
+        if self._inventories.get(machine.name) != inventory:
+            self._inventories[machine.name], self._undecided = inventory, True
+            self._scheduler.hear(replace(inventory, sequence=next(self._sequence)), self._clock.now)
         self.violations += store.usage.used_bytes - store.usage.short_bytes > store.usage.capacity_bytes
         self.violations += any(not store.listed(version) for version in machine.pinned)
         failures, store.failures = store.failures, {}

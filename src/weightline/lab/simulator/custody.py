@@ -5,6 +5,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from weightline.agent.store.confirming import FIRST_REPORT_S
 from weightline.lab.simulator.clock import VirtualClock
 from weightline.lab.simulator.disk import Disk
 from weightline.lab.simulator.network import LOOK_S, Flow, Network
@@ -20,10 +21,13 @@ from weightline.policy.orders import LargestVersion, custody_for, leases_changed
 from weightline.policy.state import CatalogState, Transition, machines_in
 from weightline.records.catalog import Change, Deletion
 from weightline.records.custody import CustodyOrders
+from weightline.records.levels import LEVEL
 from weightline.records.machines import Machine
 from weightline.records.manifests import Manifest
 from weightline.records.orders import Orders
 from weightline.records.proofs import SLOW_HASH_S
+
+_FIRST_NEWS_S = LOOK_S + FIRST_REPORT_S
 
 
 class Dispatcher:
@@ -49,7 +53,8 @@ class Dispatcher:
         if name not in self._custody:
             custody = custody_for(self._state, name, 0, self._largest.bytes)
             self._custody[name] = replace(custody, has_other_sites=self._has_other_sites)
-        return orders_for(self._state, self._state.machines[name], 0, 0, self._custody[name])
+        orders = orders_for(self._state, self._state.machines[name], 0, 0, self._custody[name])
+        return replace(orders, format=LEVEL)
 
 
 class CustodyReads:
@@ -163,6 +168,8 @@ class Proofs:
         else:
             flow.turn, flow.began_at = -1, self._clock.now
             self._clock.at(answer_at or self._clock.now + LOOK_S, done, flow)
+        if is_proof and network.needs_reads:
+            self._clock.after(_FIRST_NEWS_S, self._wake)
 
     def call_off(self, version: str) -> None:
         if flow := self._open.pop(version, None):
@@ -178,8 +185,9 @@ class Proofs:
         for flow in self._open.values():
             if flow.turn >= 0:
                 self._network.settle(flow)
-            # While the origin hashes, only the growth of the figure matters.
-            self._tell(Confirming(flow.version, int(flow.done or 1e9 * (self._clock.now - flow.began_at))))
+            if (now := self._clock.now) >= flow.began_at + _FIRST_NEWS_S:
+                # While the origin hashes, only the growth of the figure matters.
+                self._tell(Confirming(flow.version, int(flow.done or 1e9 * (now - flow.began_at))))
 
     def _done(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool, flow: Flow) -> None:
         version = order.version

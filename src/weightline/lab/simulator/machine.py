@@ -29,7 +29,7 @@ from weightline.policy.agent.actions import (
 from weightline.policy.agent.beneath import READ_FIRST_S
 from weightline.policy.agent.disk_usage import Copy, Stage
 from weightline.policy.agent.events import DiskDone, Failed, Fetched, Flushed, LookedElsewhere
-from weightline.policy.agent.layout import DiskBudget
+from weightline.policy.agent.layout import DiskBudget, is_backing
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.reserve import SETTLED_S
 from weightline.policy.agent.store import Condition, Store
@@ -37,6 +37,7 @@ from weightline.policy.planner.index.rates import ASSUMED_REBUILD_BYTES_PER_S
 from weightline.policy.scheduler.waiting import MOVE_STALLED_AFTER_S
 from weightline.records.custody import CustodyReport
 from weightline.records.guidance import Wants
+from weightline.records.machines import Inventory
 from weightline.records.manifests import Manifest
 from weightline.records.names import is_delta
 from weightline.records.orders import Orders
@@ -102,7 +103,8 @@ class SimulatedMachine:
 
     def _empty_store(self) -> None:
         world, clock = self._world, self._clock
-        store = self.store = Store(DiskBudget.of_cap(world.fleet.disk_bytes).store_bytes, self._actions_due)
+        store_bytes = DiskBudget.of_cap(world.fleet.disk_bytes).store_bytes
+        store = self.store = Store(store_bytes, self._actions_due, self.memory.capacity * world.verifies)
         store.condition = Condition.SOUND
         self._reads = CustodyReads(store, self._actions_due, self._disk, clock, self.advance)
         self._proofs = Proofs(
@@ -114,7 +116,14 @@ class SimulatedMachine:
         )
 
     def versions(self) -> tuple[str, ...]:
-        return tuple([v for v, copy in self.store.usage.copies.items() if copy.stage is Stage.LISTED])
+        return tuple([copy.version for copy in self.store.listed_copies(or_moving=True)])
+
+    def inventory(self) -> Inventory:
+        """It has no sequence."""
+        usage = self.store.usage
+        in_memory = tuple(filter(self.store.listed, usage.in_memory))
+        written = tuple(version for version in in_memory if version in usage.made_from)
+        return Inventory(self.name, 1, 0, self.versions(), "", in_memory=in_memory, restorable=written)
 
     def preload(self, manifest: Manifest, used_at: float, most_share: float = math.inf) -> bool:
         usage = self.store.usage
@@ -125,6 +134,8 @@ class SimulatedMachine:
 
     def reboot(self, wipe: bool) -> None:
         self.memory = Memory(self._world.fleet, self._disk)
+        for copy in [each for v, each in self.store.usage.in_memory.items() if v not in self.pinned]:
+            self.store.withdraw(copy, "the machine has restarted")
         if wipe:
             for flow in self._flows.values():
                 self._world.network.end(flow)
@@ -187,6 +198,8 @@ class SimulatedMachine:
         self.pinned -= Counter((version,))
         if copy := self.store.listed(version):
             copy.used_at = self._clock.now
+        if version in self.store.usage.in_memory:
+            self._clock.after(0.0, self.advance)
         if self._world.verifies and self._may_lack_room():
             self._clock.after(SETTLED_S, self.advance)
 
@@ -216,6 +229,7 @@ class SimulatedMachine:
         if due_at < math.inf and not now < self._tick_at <= due_at:
             self._tick_at = due_at
             self._clock.at(due_at, self.advance)
+        self.memory.set_aside({v: copy.manifest.bytes for v, copy in store.usage.in_memory.items()})
         for version in self.memory.resident(math.inf) if self._world.reports_memory else ():
             if version not in self.store.usage.copies:
                 self.memory.forget(version)
@@ -226,6 +240,8 @@ class SimulatedMachine:
         """Returns whether the store has had its answer."""
         world, store, now = self._world, self.store, self._clock.now
         match action:
+            case BeginFetch() if is_backing(action.manifest.version):
+                self._clock.after(action.manifest.bytes / self._disk.bytes_per_s, self._written, action.job)
             case BeginFetch():
                 self._begin(action)
             case EndJob() if action.job in self._flows:
@@ -256,6 +272,10 @@ class SimulatedMachine:
                 return True
         return False
 
+    def _written(self, job: int) -> None:
+        self.store.fetched(Fetched(job), self._clock.now)
+        self.advance()
+
     def _begin(self, order: BeginFetch) -> None:
         local = {source.file.digest for source in order.local}
         lacking = {file.digest: file.bytes for file in order.files if file.digest not in local}
@@ -268,7 +288,8 @@ class SimulatedMachine:
         if order.short_bytes:
             self._room_bytes[order.job] = max(0, size - order.short_bytes)
         self._flow(order, size, deltas if base else whole + deltas)
-        if self._world.verifies and self._world.fleet.disk_bytes_per_s:
+        is_cached = order.manifest.version not in self.store.usage.in_memory
+        if self._world.verifies and self._world.fleet.disk_bytes_per_s and is_cached:
             # An agent gives a fetch its memory before the first byte arrives.
             self.memory.make_room(size)
         self._world.on_fetch(self, order.manifest.version)

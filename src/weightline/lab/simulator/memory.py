@@ -1,7 +1,7 @@
 """One machine's page cache, which holds whole versions."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from weightline.lab.simulator.disk import Disk
 from weightline.lab.workloads.model import Fleet
@@ -16,14 +16,23 @@ class Memory:
         self.capacity = fleet.page_cache_bytes or fleet.disk_bytes // 8
         self._cached: dict[str, tuple[int, float]] = {}
         """Least recently read first, each with its size and the time from which it is all there."""
+        self._in_tmpfs: Mapping[str, int] = {}
         self.drop_first: Sequence[str] = ()
         self.drop_last: Collection[str] = ()
+
+    def set_aside(self, sizes: Mapping[str, int]) -> None:
+        """These copies are in a tmpfs, so their pages stay."""
+        if sizes != self._in_tmpfs:
+            self._in_tmpfs = sizes
+            self.make_room(0)
 
     def load(self, version: str, size: int, now: float) -> float:
         """Loads a version, and returns when it will all be in memory.
 
         Readers of the same version share one pass over the disk.
         """
+        if version in self._in_tmpfs:
+            return now
         loaded_at = self._cached[version][1] if version in self._cached else self._disk.read(size, now)
         self.keep(version, size, loaded_at)
         return max(now, loaded_at)
@@ -49,16 +58,17 @@ class Memory:
         self._cached.pop(version, None)
 
     def keep(self, version: str, size: int, loaded_at: float) -> None:
-        if self._cached.pop(version, None) or self.make_room(size):
+        if self._cached.pop(version, None) or version in self._in_tmpfs or self.make_room(size):
             self._cached[version] = size, loaded_at
 
     def make_room(self, size: int) -> bool:
         """False if a copy of this size can never stay, so that every reader goes to the disk."""
-        excess = size + sum([n for n, _ in self._cached.values()]) - self.capacity
-        if excess > 0 and size <= self.capacity:
+        room = self.capacity - sum(self._in_tmpfs.values())
+        excess = size + sum([n for v, (n, _) in self._cached.items() if v not in self._in_tmpfs]) - room
+        if excess > 0 and size <= room:
             for other in sorted(
                 dict.fromkeys((*self.drop_first, *self._cached)), key=self.drop_last.__contains__
             ):
-                if excess > 0 and other in self._cached:
+                if excess > 0 and other in self._cached and other not in self._in_tmpfs:
                     excess -= self._cached.pop(other)[0]
-        return size <= self.capacity
+        return size <= room

@@ -164,6 +164,11 @@ class Network:
         return self._origin.is_up and not self._cuts
 
     @property
+    def needs_reads(self) -> bool:
+        """Whether a proof takes more than a look."""
+        return self._fleet.origin_evidence != "look"
+
+    @property
     def wan_share(self) -> float:
         return 0.0 if self._cuts else self._wan_bytes_per_s / max(1, self.copies_entering)
 

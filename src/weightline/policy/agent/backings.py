@@ -1,7 +1,8 @@
-"""A release in memory that is kept, or has lost its base, is written to the disk too, against a reboot.
+"""A copy in memory is written to the disk too if it is kept, has lost its base, or only awaits its room.
 
 Servers may be reading the copy in memory, so that stays as it is. Its *backing* is a second copy, under a
 name that only the agent knows. When the first is lost, the backing becomes its leftover, and is repaired.
+One that only awaited its room gives way to its backing as soon as no start has it.
 """
 
 from collections.abc import Collection, Iterator
@@ -24,11 +25,20 @@ class Backings:
         self._unkept: set[str] = set()
         """The releases that were sound and not kept when last seen. Their backings go when they do."""
 
-    def review(self, stages: Stages, needs: Needs, baseless: Collection[str]) -> Iterator[Manifest]:
+    def review(
+        self, stages: Stages, needs: Needs, baseless: Collection[str], now: float
+    ) -> Iterator[Manifest]:
         """Yields the copies to make from what the machine has: backings, and the releases that they back."""
         usage, was_unkept, self._unkept = stages.usage, self._unkept, set()
-        for version, each in usage.in_memory.items():
-            if each.stage is Stage.LISTED and not self._evictor.is_kept(version, needs):
+        for version, each in list(usage.in_memory.items()):
+            if each.stage is Stage.LISTED and each.awaits_disk:
+                is_idle = not (version in needs.pinned or version in needs.awaited)
+                if not (written := usage.copies.get(backing_of(version))):
+                    yield replace(each.manifest, version=backing_of(version))
+                elif is_idle and written.stage is Stage.LISTED:
+                    if copy_folder(written.version) not in self._evictor.stuck:
+                        stages.move_to_disk(each, written, now)
+            elif each.stage is Stage.LISTED and not self._evictor.is_kept(version, needs):
                 self._unkept.add(version)
                 # Only into room that nobody wants, or it and other copies would evict each other in turn.
                 is_due = version in baseless and backing_of(version) not in usage.copies

@@ -165,6 +165,10 @@ class Copy:
     """It has taken over a leftover that may have good files."""
     in_memory: bool = False
     """Its folder is a link into a tmpfs. It shares no file."""
+    awaits_disk: bool = False
+    """It is in memory only because its room was not ready. It moves to the disk once nothing reads it."""
+    is_moving: bool = False
+    """It is taking the place of such a copy. It is reported as held meanwhile, but cannot be read."""
     has_failed: bool = False
     """It is a delta whose release needed whole chunks all the same, as for a damaged base."""
 
@@ -282,7 +286,15 @@ class DiskUsage:
 
     def coming(self) -> list[Copy]:
         listed = Stage.LISTED
-        return [copy for copy in self.copies.values() if copy.stage is not listed and not copy.committed]
+        return [c for c in self.copies.values() if c.stage is not listed and not (c.committed or c.is_moving)]
+
+    def awaiting_disk(self) -> list[str]:
+        return [version for version, copy in self.in_memory.items() if copy.awaits_disk]
+
+    def is_write_behind(self, name: str) -> bool:
+        """Whether it is the backing of a copy that `awaits_disk`."""
+        copy = self.in_memory.get(layout.backed_by(name)) if layout.is_backing(name) else None
+        return copy is not None and copy.awaits_disk
 
     def count_foreign(self, size: int) -> None:
         self.used_bytes += size - self._foreign_bytes
@@ -338,6 +350,12 @@ class DiskUsage:
                     del self.by_digest[file.entry.digest]
         self.used_bytes -= copy.own.bytes + sum(file.room.bytes for file in copy.shared if not file.holders)
         self.add_leftover(copy_folder(copy.version), copy.room, {f: f.room.bytes for f in copy.shared})
+
+    def hand_over(self, copy: Copy, heir: Copy) -> None:
+        """Books a copy's files for another that has the same, and forgets the first."""
+        self.enter(heir, copy.files, copy.shared, copy.own)
+        self.abandon(copy)
+        self.drop_leftover(copy_folder(copy.version))
 
     def rename_leftover(self, name: str, heir: Manifest) -> None:
         """It takes the place of any that this version has."""

@@ -119,12 +119,26 @@ def uncommit(name: str, is_evicted: bool = False) -> list[Step]:
 
 def bequeath(version: str, heir: Manifest) -> list[Step]:
     """Links a copy's files into the staged folder of another, for good, and only then removes the copy."""
-    name, staged = copy_folder(version), layout.staged_path(heir.version)
+    return [*_stage_links(version, heir), *_remove_copy(version)]
+
+
+def move_to_disk(backing: str, heir: Manifest) -> list[Step]:
+    """A folder with the backing's files replaces the link into memory, so the copy's path never fails."""
+    freeing = FreeMemory(copy_folder(heir.version))
+    return [*_stage_links(backing, heir), *commit(heir.version), freeing, *_remove_copy(backing)]
+
+
+def _stage_links(version: str, heir: Manifest) -> list[Step]:
+    staged = layout.staged_path(heir.version)
     links = {file.path: f"{layout.copy_path(version)}/{file.path}" for file in heir.files}
     folders = (*(f"{staged}/{folder}" for folder in subfolders(heir)), staged, layout.STAGING)
     # If its old link into memory came back, the new folder would be cleared away with that.
-    steps: list[Step] = [Remove(staged), Sync((layout.COPIES,)), *make_folder(heir, links), Sync(folders)]
-    return [*steps, *uncommit(name, is_evicted=True), *remove_leftover(name), SYNC_REMOVALS]
+    return [Remove(staged), Sync((layout.COPIES,)), *make_folder(heir, links), Sync(folders)]
+
+
+def _remove_copy(version: str) -> list[Step]:
+    name = copy_folder(version)
+    return [*uncommit(name, is_evicted=True), *remove_leftover(name), SYNC_REMOVALS]
 
 
 def remove_from_memory(name: str, keeps_record: bool = False) -> list[Step]:

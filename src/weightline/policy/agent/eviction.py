@@ -105,7 +105,9 @@ class Evictor:
         if newcomers and newcomers.keys().isdisjoint(needs.awaited):
             # Two of these would evict each other for ever. The urgent ones are of no use without a base.
             own = (each.base for version, each in needs.rebuilds.items() if version in newcomers)
-            immune = {*needs.spared}.difference(() if urgent else own).union(needs.ahead)
+            unwritten = self._usage.awaiting_disk()
+            immune = {*needs.spared}.difference(() if urgent else own)
+            immune = {*immune, *needs.ahead, *unwritten, *map(backing_of, unwritten)}
             immune = immune if urgent else {*immune, *needs.sources}
         kept, late = self.kept_leftovers(needs), {*map(copy_folder, self._last_copies.late(now))}
         if late.isdisjoint(self._usage.leftovers):

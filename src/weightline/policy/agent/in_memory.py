@@ -1,4 +1,8 @@
-"""Releases that live in memory alone, since the disk has a base and deltas that make them again."""
+"""Copies that live in memory alone.
+
+A release does so if the disk has a base and deltas that make it again. Any other copy does so only because a
+start would otherwise wait for the checks of its victims. journal/start-first.md has the reasons.
+"""
 
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable
@@ -23,6 +27,8 @@ MOST_DELTAS = 16
 """Each makes a rebuild from the disk slower. The next release is written whole, and becomes the base."""
 IDLE_S = 3600.0
 """The kernel cannot take a tmpfs's pages back, so a release that is idle for this long gives them up."""
+MOST_AWAITING_DISK = 16
+"""Each makes every step of the agent dearer."""
 LEASE_RETURNS_S = 60.0
 ON_PURGED_S = 20.0
 """A release rests on a purged base or delta for this long. It may be about to be purged too."""
@@ -58,7 +64,8 @@ class InMemory:
     def trace(self, usage: DiskUsage) -> None:
         """Works out what each release is made from."""
         before, self._sources = self._sources, {}
-        for manifest in (*(copy.manifest for copy in usage.in_memory.values()), *self.lost):
+        releases = (copy.manifest for copy in usage.in_memory.values() if not copy.awaits_disk)
+        for manifest in (*releases, *self.lost):
             known = before.get(version := manifest.version, [])
             is_current = known and all(usage.copies.get(each.version) is each for each in known)
             self._sources[version] = known if is_current else _sources_of(usage, manifest)
@@ -132,7 +139,7 @@ class InMemory:
         idle.sort(
             key=lambda copy: self._leaves_sources(usage, copy) or self._last_copies.may_go(copy.version, now)
         )
-        room_bytes = self._capacity_bytes - self.locked_bytes() - usage.memory_bytes
+        room_bytes = self._room_bytes(usage)
         while room_bytes + _bytes(victims) < manifest.bytes:
             if not idle:
                 return False
@@ -148,16 +155,45 @@ class InMemory:
             self._recalled.add(version)
         return True
 
+    def can_take(self, manifests: Collection[Manifest], usage: DiskUsage) -> bool:
+        """Whether these could await their room here. Nothing is given up for that."""
+        if sum(each.bytes for each in manifests) > self._room_bytes(usage) or not self._capacity_bytes:
+            return False
+        if len(usage.awaiting_disk()) + len(manifests) > MOST_AWAITING_DISK:
+            return False
+        if any(
+            copy_folder(m.version) in usage.leftovers or backing_of(m.version) in usage.copies
+            for m in manifests
+        ):
+            return False
+        records = sum(footprint_in_memory(each, usage.unit_bytes).own.bytes for each in manifests)
+        return usage.used_bytes + records <= usage.capacity_bytes
+
+    def take(self, manifests: Iterable[Manifest], stages: Stages, now: float) -> None:
+        copies = (Copy(each, now, advanced_at=now, in_memory=True, awaits_disk=True) for each in manifests)
+        unit = stages.usage.unit_bytes
+        stages.reserve({copy: footprint_in_memory(copy.manifest, unit) for copy in copies}, Eviction([], []))
+
+    def surveyed(self, usage: DiskUsage) -> None:
+        """No record says why a copy is in memory. One that could not be placed there now awaits the disk."""
+        for version, copy in usage.in_memory.items():
+            delta = usage.deltas.get(delta_name(version))
+            may_stay = (delta and delta.manifest.in_memory) or version in self.kept
+            copy.awaits_disk = not (may_stay and _can_be_made_again(usage, copy.manifest))
+
     def confirm(self, stages: Stages, waiting: Collection[str]) -> None:
         """Call it before fetches begin. A copy is placed on trust while it is `waiting` for its deltas."""
         for version, copy in list(stages.usage.in_memory.items()):
             is_due = copy.stage is Stage.RESERVED and copy.checked_at == -inf and version not in waiting
-            if is_due and not _can_be_made_again(stages.usage, copy.manifest):
+            if is_due and not (copy.awaits_disk or _can_be_made_again(stages.usage, copy.manifest)):
                 self.refused.add(version)
                 stages.abandon(copy)
 
-    def tidy(self, stages: Stages, needs: Needs, now: float) -> None:
-        """One earlier release stays for a rollback, if the next would still find its room ready."""
+    def tidy(self, stages: Stages, needs: Needs, refused: Collection[str], now: float) -> None:
+        """One earlier release stays for a rollback, if the next would still find its room ready.
+
+        A copy that awaits the disk goes as soon as it is idle if its backing has been `refused`.
+        """
         usage, spared = stages.usage, needs.spared
         if not (idle := [copy for copy in self._idle(usage, needs) if copy.version not in spared]):
             return
@@ -166,9 +202,13 @@ class InMemory:
         if going and usage.memory_bytes - _bytes(going[1:]) + _bytes(going[:1]) <= self._capacity_bytes:
             del going[0]
         idle_s = IDLE_S if usage.memory_bytes <= self._capacity_bytes else 0.0
-        going += [copy for copy in idle if now >= copy.used_at + idle_s and copy not in going]
+        homeless = {copy for copy in idle if copy.awaits_disk and backing_of(copy.version) in refused}
+        going += [c for c in idle if (now >= c.used_at + idle_s or c in homeless) and c not in going]
         going = self._free_to_go(going, "idle memory", usage, now)
         self._evictor.evict(Eviction([], going), needs)
+
+    def _room_bytes(self, usage: DiskUsage) -> int:
+        return self._capacity_bytes - self.locked_bytes() - usage.memory_bytes
 
     def _leaves_sources(self, usage: DiskUsage, copy: Copy) -> bool:
         """Whether nothing is lost with it: the disk can make it again, and custody protects that."""
@@ -178,7 +218,7 @@ class InMemory:
     def _free_to_go(self, copies: list[Copy], eviction: str, usage: DiskUsage, now: float) -> list[Copy]:
         """One that would leave nothing behind goes as a copy on the disk does. This asks about those."""
         last = {copy.version: copy.manifest for copy in copies if not self._leaves_sources(usage, copy)}
-        unconfirmed = self._last_copies.unconfirmed(last, eviction, now)
+        unconfirmed = self._last_copies.unconfirmed(last, eviction, now, gives_way=True)
         return [copy for copy in copies if copy.version not in unconfirmed]
 
     def _idle(self, usage: DiskUsage, needs: Needs) -> list[Copy]:

@@ -25,6 +25,8 @@ REMEMBER_TROUBLE_S = 30.0
 OVERDUE_S = 2.0
 SHARED_OVERDUE_S = 0.5
 """The same if another custodian could read its copy. A store that needs no read has answered by then."""
+SLOW_S = 0.5
+"""A look at a store and the end of a custody take less."""
 RETRY_S = 1.0
 ASKED_AT_ONCE = 128
 """Further questions wait until some of these have been answered, or are overdue."""
@@ -50,6 +52,8 @@ class _Wait:
     """Those that have asked since the last `settle`."""
     proved_for: set[str] = field(default_factory=set)
     """Those that have waited ever since a proof was fresh."""
+    hurried_rounds: int = 0
+    """It is positive while one of them does not give way, whichever of them asks first."""
     was_marked: bool = False
     """A custodian's read marks it only briefly, and one custodian reads large victims one after another."""
 
@@ -210,6 +214,12 @@ class LastCopies:
             self.may_go(v, now) or eviction in self._passed_for(v) or v in marked for v in versions
         )
 
+    def are_slow(self, versions: Iterable[str], now: float) -> bool:
+        """Whether the wait for one of them is known to be more than a look and a commit."""
+        checks = filter(None, map(self._checks.get, versions := [v for v in versions if v in self._waits]))
+        is_reading = any(check.news and not check.confirmed for check in checks)
+        return is_reading or any(now >= self._waits[version].since + SLOW_S for version in versions)
+
     def late(self, now: float) -> list[str]:
         return [version for version, check in self._checks.items() if check.is_late(now)]
 
@@ -280,9 +290,20 @@ class LastCopies:
         return sorted(filter(is_open, victims), key=place)
 
     def unconfirmed(
-        self, doubtful: Doubtful, eviction: str, now: float, alone: bool = False, ahead: bool = False
+        self,
+        doubtful: Doubtful,
+        eviction: str,
+        now: float,
+        alone: bool = False,
+        ahead: bool = False,
+        gives_way: bool = False,
     ) -> list[str]:
-        """Those that may not go yet, about which it asks. `ahead`: for the reserve, which must ask last."""
+        """Those that may not go yet, about which it asks.
+
+        With `gives_way` no start waits, so fetches go first at the origin. `ahead` is that too, for the
+        reserve, which evicts each by itself and so has no proof renewed.
+        """
+        gives_way |= ahead
         if not (waiting := [v for v in doubtful if not self.may_go(v, now, eviction, alone)]):
             return []
         out = sum(now < c.asked_at + OVERDUE_S and c.answered_at == inf for c in self._checks.values())
@@ -297,10 +318,14 @@ class LastCopies:
                 version, doubtful[version], now - wait.since
             )
             is_shared = self._leases.has_other_custodian(version) and not self._leases.is_alone(now)
-            is_overdue = now >= wait.since + (SHARED_OVERDUE_S if is_shared and not ahead else OVERDUE_S)
+            wait.hurried_rounds = wait.hurried_rounds if gives_way else 2
+            is_calm = not wait.hurried_rounds
+            is_overdue = now >= wait.since + (SHARED_OVERDUE_S if is_shared and not is_calm else OVERDUE_S)
             wait.goes_well &= not (needs_custodian or is_overdue or (check and check.problem(now)))
             renews = eviction in wait.proved_for and not ahead and any(v != version for v in unanswered)
-            asked = ConfirmElsewhere(version, doubtful[version], ahead, renews, alone, is_shared=is_shared)
+            asked = ConfirmElsewhere(
+                version, doubtful[version], is_calm, renews, alone, is_shared=is_shared
+            )
             if check and check.confirmed and not (check.proves or eviction in wait.proved_for):
                 del self._checks[version]
                 check = None
@@ -322,6 +347,7 @@ class LastCopies:
         self._waits = {version: wait for version, wait in self._waits.items() if wait.evictions}
         for wait in self._waits.values():
             wait.proved_for, wait.evictions = wait.proved_for & wait.evictions, set()
+            wait.hurried_rounds = max(0, wait.hurried_rounds - 1)
         for version in () if self._waits else self._checks:
             self._call_off(version)
 

@@ -3,6 +3,7 @@
 from math import inf
 
 from weightline.records.custody import CustodyOrders
+from weightline.records.levels import MEMORY_FIRST_LEVEL
 from weightline.records.machines import Duty
 from weightline.records.orders import Orders
 
@@ -18,6 +19,7 @@ class Leases:
         self.orders = _NONE
         self.are_committed = False
         """False before the first orders, and until every controller has level 3."""
+        self.allow_memory_first = False
         self.versions: frozenset[str] = frozenset()
         """Those with a lease other than a start's or custody."""
         self.custody: frozenset[str] = frozenset()
@@ -31,6 +33,7 @@ class Leases:
 
     def obey(self, orders: Orders, now: float) -> None:
         self._heard_at, self.are_committed = now, orders.custody is not None
+        self.allow_memory_first = orders.format >= MEMORY_FIRST_LEVEL
         self.versions = frozenset(lease.version for lease in orders.leases)
         self._is_active = orders.machine.duty is Duty.ACTIVE
         if (custody := orders.custody or _NONE) != self.orders:

@@ -148,7 +148,7 @@ class AgentState:
         """What the controller has not been told since the last Welcomed. Call it after each `handle`."""
         if not self.incarnation or (self.store.condition is Condition.SURVEYING and not self._sequence):
             return []
-        name, copies = self.settings.machine, self.store.listed_copies()
+        name, copies = self.settings.machine, self.store.listed_copies(or_moving=True)
         news: list[Inventory | Report] = []
         # While the disk is being listed again, a running server's copy and pin must stay in the reports.
         if self.store.condition is Condition.SOUND:
@@ -463,6 +463,8 @@ class AgentState:
             needs = Needs(awaited, pinned, ahead, wants, plans, guided, saved, waiting, has_line)
             if self.holdings.standbys:
                 needs = needs._replace(displacing=self.holdings.displacing(queued, wants))
+            if disk_only := {v for hold in admitted if self._needs_disk(hold) for v in hold.pin.versions}:
+                needs = needs._replace(disk_only=disk_only)
             if self._bases or self._guidance.rebuilds:
                 rebuilds = {copy: each for copy, each in self._guidance.rebuilds.items() if copy in ahead}
                 needs = needs._replace(rebuilds=rebuilds, bases=self._bases)
@@ -492,6 +494,11 @@ class AgentState:
         self._beneath.read(holds, first, self._withdrawn_in_use(pinned, withdrawn, now), now)
         due = self._due([*admitted, *(hold for hold in holds if hold.due)], now)
         self.verifier.advance({} if self.store.evictor.making_launch_room else due, wants.reread, now)
+
+    def _needs_disk(self, hold: Hold) -> bool:
+        """Before Linux 6.6 a tmpfs has no direct reads. Nobody knows how a server that is not ours reads."""
+        is_outside = hold.start.serves_an_outside_server(self.settings.default_runtime)
+        return is_outside or self._beneath.reading_of(hold).loading is Loading.DIRECT
 
     def _read_back(self, waiting: Iterable[Hold], now: float) -> None:
         """Lets the fetches do the checks of the copies that servers will read from the disk."""

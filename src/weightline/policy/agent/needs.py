@@ -35,6 +35,8 @@ class Needs(NamedTuple):
     """The bases and deltas of the releases in memory. They yield just before those that are `spared`."""
     displacing: Collection[str] = ()
     """The versions for which the scheduler would stop the standbys here."""
+    disk_only: Collection[str] = ()
+    """Those of `awaited` whose readers may not get along with a link into a tmpfs."""
 
     @property
     def spared(self) -> dict[str, None]:

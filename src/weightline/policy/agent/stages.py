@@ -140,6 +140,20 @@ class Stages:
         self.unmap(file for file in copy.files.values() if not file.saved)
         self._remove(name, durable.bequeath(copy.version, heir) + self._unlist(copy), copy.shared)
 
+    def move_to_disk(self, copy: Copy, backing: Copy, now: float) -> None:
+        """Gives up a copy in memory for its listed backing, with no read and no further room."""
+        heir = Copy(copy.manifest, copy.used_at, Stage.FLUSHING, resumed=True, is_moving=True)
+        heir.folder, heir.checked_at, heir.load_at = copy.folder, backing.checked_at, now + LOAD_AFTER_S
+        heir.compared, heir.outdated = copy.compared, copy.outdated
+        self.unmap(copy.files.values())
+        self.usage.abandon(copy)
+        self.usage.drop_leftover(copy_folder(copy.version))
+        self.usage.hand_over(backing, heir)
+        self.offer(file.digest for file in heir.manifest.files)
+        steps = durable.move_to_disk(backing.version, heir.manifest)
+        heir.job = self._remove(copy_folder(backing.version), steps, (f for f in heir.shared if f.saved))
+        self._copies[heir.job] = heir
+
     def _unlist(self, gone: Copy) -> list[Step]:
         """Removes the chunk lists that no other copy needs."""
         listed = {file.entry.digest: None for file in gone.files.values() if stored_list_bytes(file.entry)}
@@ -205,7 +219,7 @@ class Stages:
         copy.job = 0
         if copy.stage is not Stage.FLUSHING:
             return None
-        copy.stage, copy.progress = Stage.LISTED, None
+        copy.stage, copy.progress, copy.is_moving = Stage.LISTED, None, False
         self.offer(file.digest for file in copy.manifest.files)
         return copy
 
@@ -324,9 +338,10 @@ class Stages:
         copy.job = self._on_disk(steps, watched, layout.staged_path(copy.version))
         self._copies[copy.job] = copy
 
-    def _remove(self, name: str, steps: list[Step], unlinked: Iterable[HeldFile]) -> None:
+    def _remove(self, name: str, steps: list[Step], unlinked: Iterable[HeldFile]) -> int:
         watched = {file.location()[1]: file for file in unlinked if file.holders}
-        self.removals[self._on_disk(steps, watched, None)] = name
+        self.removals[job := self._on_disk(steps, watched, None)] = name
+        return job
 
     def _on_disk(self, steps: list[Step], watched: dict[str, HeldFile], folder: str | None) -> int:
         watched = {path: file for path, file in watched.items() if file.stamp or file.whole}

@@ -29,7 +29,7 @@ from weightline.policy.agent.health import DiskHealth
 from weightline.policy.agent.in_memory import InMemory
 from weightline.policy.agent.last_copies import LastCopies
 from weightline.policy.agent.latent import LatentVersions
-from weightline.policy.agent.layout import backed_by, is_backing, version_in
+from weightline.policy.agent.layout import backed_by, backing_of, is_backing, version_in
 from weightline.policy.agent.leases import Leases
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.pins import Pin
@@ -86,6 +86,7 @@ class _Attempt:
     awaited_since: float = inf
     has_failed: bool = False
     had_head_start: bool = False
+    failed_in_memory: bool = False
 
 
 class Store:
@@ -114,12 +115,7 @@ class Store:
         """Versions whose room waits for an answer from the origin that is overdue."""
         self._survey_job = self._tidy_job = self._stray_bytes = 0
         self._survey_failure = (Reason(Code.DISK_ERROR, ""), -inf)
-        self.evictor = Evictor(
-            lambda: self._stages,
-            self.leases,
-            self.last_copies,
-            lambda version: self._repairs.pop(version, None),
-        )
+        self.evictor = Evictor(lambda: self._stages, self.leases, self.last_copies, self._drop_repairs)
         self.reserve = Reserve(self.leases, self.last_copies, self.evictor)
         self.latent = LatentVersions()
         self.in_memory = InMemory(self.evictor, self.last_copies, self.latent, memory_bytes)
@@ -137,9 +133,9 @@ class Store:
         copy = self.usage.copies.get(version)
         return copy if copy and copy.stage is Stage.LISTED and self.condition is Condition.SOUND else None
 
-    def listed_copies(self) -> list[Copy]:
+    def listed_copies(self, or_moving: bool = False) -> list[Copy]:
         copies, listed = self.usage.copies.values() if self.condition is Condition.SOUND else (), Stage.LISTED
-        return [copy for copy in copies if copy.stage is listed and not copy.is_delta]
+        return [c for c in copies if (c.stage is listed or (or_moving and c.is_moving)) and not c.is_delta]
 
     def listed_deltas(self) -> tuple[str, ...]:
         return tuple(sorted(name for name in self.usage.deltas if self.listed(name) and not is_backing(name)))
@@ -201,6 +197,7 @@ class Store:
             found = recover(survey, self.usage.capacity_bytes, pinned, now, self.damage.versions, kept)
             usage, steps, self._stray_bytes, repairs, damaged, self.in_memory.lost = found
             self.damage.surveyed(damaged)
+            self.in_memory.surveyed(usage)
             if usage.unit_bytes != self.usage.unit_bytes:
                 self._attempts.clear()
             self._stages = Stages(usage, self._actions_due, self.written_bytes)
@@ -267,7 +264,9 @@ class Store:
         copies = [
             copy for copy in self.usage.copies.values() if copy.stage is not listed and not copy.is_delta
         ]
-        unlisted = (copy for copy in copies if copy.stage is Stage.WITHDRAWN or copy.resumed)
+        unlisted = (
+            copy for copy in copies if (copy.stage is Stage.WITHDRAWN or copy.resumed) and not copy.is_moving
+        )
         leftovers = self.usage.at_stake(Eviction(list(self.usage.leftovers), []))
         return tuple(sorted({*(copy.version for copy in unlisted), *leftovers}))
 
@@ -359,14 +358,18 @@ class Store:
 
     def _use_memory(self, needs: Needs, now: float) -> Needs:
         """Gives the needs with the leases of the releases in memory."""
-        if not (needs.rebuilds or self.usage.deltas or self.usage.in_memory or self.in_memory.kept):
+        memory = self.in_memory
+        if not (needs.rebuilds or self.usage.deltas or self.usage.in_memory or memory.kept or memory.lost):
             self.evictor.beneath_leased.clear()
             return needs
         self.in_memory.trace(self.usage)
         self._trace_sources()
         baseless = self.in_memory.baseless(self.leases.orders, now)
-        self._repairs |= {each.version: each for each in self._backings.review(self._stages, needs, baseless)}
-        memory, wanted = self.in_memory, {**needs.awaited, **needs.ahead, **self._repairs}
+        for version in self.usage.awaiting_disk():
+            if not self.listed(version) and backing_of(version) not in self.usage.copies:
+                self._repairs.pop(backing_of(version), None)
+        self._repairs |= {m.version: m for m in self._backings.review(self._stages, needs, baseless, now)}
+        wanted = {**needs.awaited, **needs.ahead, **self._repairs}
         memory.refused &= wanted.keys()
         memory.crowded &= wanted.keys()
         for manifest in wanted.values():
@@ -382,10 +385,15 @@ class Store:
                 memory.lost += [manifest] * len(
                     self.last_copies.unconfirmed({version: manifest}, version, now)
                 )
-        memory.tidy(self._stages, needs, now)
+        memory.tidy(self._stages, needs, self._setbacks, now)
         needs = needs._replace(sources=memory.sources(self.usage, needs, now))
         self._trace_sources()
         return needs
+
+    def _drop_repairs(self, evicted: str) -> None:
+        self._repairs.pop(evicted, None)
+        if self.usage.is_write_behind(backing_of(evicted)):
+            self._repairs.pop(backing_of(evicted), None)
 
     def _trace_sources(self) -> None:
         latent = self.latent.review(self.usage, self.leases.orders.broken)
@@ -417,7 +425,7 @@ class Store:
         self.withdraw(copy, event.reason.message)
         self._distrust(unsaved, event.reason.message)
         if copy.in_memory and event.reason.code in (Code.NO_DISK_SPACE, Code.DISK_ERROR):
-            memory = self.in_memory
+            memory, attempt.failed_in_memory = self.in_memory, attempt.failed_in_memory or copy.awaits_disk
             (memory.refused if copy.version in memory.crowded else memory.crowded).add(copy.version)
         elif event.reason.code is Code.NO_DISK_SPACE:
             lack = needed.minus(event.available or needed)
@@ -526,6 +534,9 @@ class Store:
     def _reserve(self, pin: Pin, attempts: list[_Attempt], needs: Needs, now: float) -> None:
         rebuild = needs.rebuilds.get(first := pin.versions[0])
         urgent = first in needs.awaited or is_delta(first) or bool(rebuild and rebuild.for_others)
+        is_behind = self.usage.is_write_behind(first)
+        if is_behind and not needs.awaited.keys() <= self.usage.copies.keys():
+            return  # It would take the room that is being made for a start.
         for attempt in attempts:
             attempt.awaited_since = min(attempt.awaited_since, now) if urgent else inf
         kin = self.usage.damaged_alike([attempt.manifest.version for attempt in attempts])
@@ -534,8 +545,14 @@ class Store:
         lack = next((attempt.lack for attempt in attempts if attempt.lack), None)
         keep_free = self.reserve.bytes if first in needs.wants.guessed and not urgent else 0
         if eviction := self.evictor.plan(newcomers, needs, urgent, lack, now, keep_free):
+            if is_behind and not self.usage.at_stake(eviction).keys().isdisjoint(self.last_copies.failed()):
+                return  # They are asked about again once that has been forgotten.
             if self._await_victims(eviction, newcomers, attempts, needs, now):
-                if self._merits_head_start(attempt := attempts[0], newcomers, needs):
+                if urgent and self._fit_in_memory(attempts, newcomers, needs):
+                    if self.last_copies.are_slow(self.usage.at_stake(eviction), now):
+                        self.in_memory.take([attempt.manifest for attempt in attempts], self._stages, now)
+                        self._held_up = {v: work for v, work in self._held_up.items() if v not in newcomers}
+                elif self._merits_head_start(attempt := attempts[0], newcomers, needs):
                     attempt.had_head_start = True
                     copy = Copy(attempt.manifest, now, advanced_at=now)
                     self._stages.give_head_start(copy, newcomers[copy.version])
@@ -580,7 +597,7 @@ class Store:
         if len(pin.versions) > 1:
             self.refusals[pin.id] = Reason(Code.NO_DISK_SPACE, message)
         else:
-            retry_at = now + RETRY_FETCH_S if lack else now
+            retry_at = now + RETRY_FETCH_S if lack or is_behind else now
             self._fail(attempts[0].manifest, Reason(Code.NO_DISK_SPACE, message), retry_at)
 
     def _await_victims(
@@ -593,7 +610,8 @@ class Store:
     ) -> bool:
         """Whether any may not go yet. None goes while the origin could still refuse another."""
         doubtful, freed, name = self.usage.at_stake(eviction), Room(), attempts[0].manifest.version
-        if not (unconfirmed := self.last_copies.unconfirmed(doubtful, name, now)):
+        gives_way = self.usage.is_write_behind(name)
+        if not (unconfirmed := self.last_copies.unconfirmed(doubtful, name, now, gives_way=gives_way)):
             return False
         if not self.last_copies.may_be_refused(doubtful, name, now):
             freed = self.evictor.evict_ripe(
@@ -605,6 +623,15 @@ class Store:
             if work := self.last_copies.wait_for(unconfirmed, attempt.manifest, now):
                 self._held_up[work.version] = work
         return True
+
+    def _fit_in_memory(self, attempts: list[_Attempt], newcomers: Collection[str], needs: Needs) -> bool:
+        """Not the repairs that come with them, and not while the file system itself is full."""
+        if not self.leases.allow_memory_first or len(newcomers) > len(attempts):
+            return False
+        if any(is_delta(version) or version in needs.disk_only for version in newcomers):
+            return False
+        has_trouble = any(attempt.lack or attempt.failed_in_memory for attempt in attempts)
+        return not has_trouble and self.in_memory.can_take([each.manifest for each in attempts], self.usage)
 
     def _merits_head_start(self, attempt: _Attempt, newcomers: dict[str, Footprint], needs: Needs) -> bool:
         """Only a plain download that a start waits for, and only once, since it is lost if it is given up."""
@@ -622,7 +649,10 @@ class Store:
     def _follow_head_start(self, copy: Copy, needs: Needs, now: float) -> None:
         """Evicts its victims, or others if one cannot go. No other copy is reserved meanwhile."""
         version, is_advancing = copy.version, copy.progress and not copy.progress.reason
-        eviction = self.evictor.plan({}, needs, True, None, now) if version in needs.awaited else None
+        # Orders overtake the guidance that names a rebuild, whose deltas need the free space.
+        is_plain = version in needs.awaited and version not in needs.rebuilds
+        is_plain &= all(name in self.usage.copies for name in needs.hurried if is_delta(name))
+        eviction = self.evictor.plan({}, needs, True, None, now) if is_plain else None
         if eviction is None:
             self._stages.abandon(copy)
         elif not self._await_victims(eviction, {}, [self._attempt(copy.manifest)], needs, now):

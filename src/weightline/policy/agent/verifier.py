@@ -221,7 +221,11 @@ class Verifier:
         if self._store.condition is not Condition.SOUND:
             self._actions_due.add(AnswerVerify(asked.question, (), (), _TAKING_STOCK))
             return
-        held = (v for v, copy in self._store.usage.copies.items() if copy.committed and not copy.is_delta)
+        held = (
+            v
+            for v, copy in self._store.usage.copies.items()
+            if (copy.committed or copy.is_moving) and not copy.is_delta
+        )
         versions = [v for v in held if asked.version in (None, v, version_of(v))]
         beneath = sorted(self._store.usage.with_sources(versions).difference(versions))
         job = self._actions_due.new_job()
@@ -309,7 +313,7 @@ class Verifier:
         for verification in self._verifications:
             for version in list(verification.pending):
                 copy = self._store.usage.copies.get(version)
-                if copy is None or not copy.committed:
+                if copy is None or not (copy.committed or copy.is_moving):
                     verification.pending.remove(version)
                 elif copy.stage is Stage.WITHDRAWN:
                     self._settle(verification, version, damaged=True)

@@ -47,16 +47,13 @@ class Handover:
         self._cache, self._state, self._known, self._version = cache, cache.state, holders, version
         self._name = name = version.name
         self._holders: Collection[str] = self._state.holders.get(name, ())
-        if version.terms.in_memory:
-            inventories = self._state.inventories
-            self._holders = {each: None for each in self._holders if inventories[each].outlasts_reboot(name)}
         self._sparing: Collection[str] = holders.sparing.get(name, ())
         self._just_read: str | None = None
         self._custodians: dict[str, Custodian] = {}
         old = self._state.custody.get(name)
         for each in old.custodians if old else ():
             machine = self._state.machines.get(each.machine)
-            if old and machine and not machine.dead and each.machine in self._holders:
+            if old and machine and not machine.dead and self._holds(each.machine):
                 is_restored = old.generation != cache.generation
                 self._custodians[each.machine] = Custodian(each.machine) if is_restored else self._heard(each)
         self._pressing = {
@@ -199,14 +196,17 @@ class Handover:
         return name in self._known.reports and self._name in self._known.reports[name].proved
 
     def _is_alone(self, name: str) -> bool:
-        return not any(
-            other != name and self._answers(other) and not self._drains(other) for other in self._holders
-        )
+        others = (other for other in self._holders if other != name and self._answers(other))
+        return not any(not self._drains(other) and self._holds(other) for other in others)
+
+    def _holds(self, name: str) -> bool:
+        """Nothing relies on a copy that a reboot would take."""
+        return name in self._holders and self._state.inventories[name].outlasts_reboot(self._name)
 
     def _can_take(self, name: str) -> bool:
         if name in self._custodians or not self._answers(name) or self._drains(name):
             return False
-        return not self._is_proved_by(name)
+        return self._holds(name) and not self._is_proved_by(name)
 
     def _eagerness(self, name: str) -> tuple[object, ...]:
         """The highest is let go first, and the lowest reads for it."""
