@@ -30,7 +30,9 @@ class HastyWorld(World):
         disk = self.nodes[name].agent.disk
         before = {folder: contents(version) for folder, (_, version) in self.folders(name).items()}
         super().harm(name)
-        self.struck |= {f: where for f, where in self.folders(name).items() if contents(where[1]) != before[f]}
+        self.struck |= {
+            f: where for f, where in self.folders(name).items() if contents(where[1]) != before[f]
+        }
 
     def cut_power(self, name: str) -> None:
         self.counts["reboots with a copy in memory"] += bool(self.folders(name))
@@ -65,7 +67,7 @@ class HastyWorld(World):
         for name, inventory in self.state.inventories.items():
             unwritten = (each for each in inventory.in_memory if not inventory.outlasts_reboot(each))
             for record in filter(None, map(self.state.custody.get, unwritten)):
-                is_trusted = (custodian := record.of(name)) and custodian.sound
+                is_trusted = record.generation == self.generation and record.of(name)
                 assert not is_trusted, "a copy that a reboot would take is relied on"
 
     def check_room(self) -> None:

@@ -19,8 +19,8 @@ from weightline.transfer.origin_reader import OriginReader
 
 CONTROLLER_S = 5.0
 REPORT_EVERY_S = 1.0
-FIRST_REPORT_S = 0.05
-"""A read that lasts longer is reported at once, so that a start need not wait for its end."""
+FIRST_REPORT_S = 0.15
+"""A read shows its rate this early, since that decides whether a start goes on in memory."""
 PAUSE_S = 3.0
 """A question that was out while this process stood still for so long is put again. Its answer may be old."""
 _NO_CONTROLLER = "no controller has asked a trusted site for this guest"

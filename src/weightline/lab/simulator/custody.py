@@ -135,6 +135,7 @@ class Proofs:
         self._machine, self._network, self._clock = machine, network, clock
         self._tell, self._wake = tell, wake
         self._open: dict[str, Flow] = {}
+        self._hash_rates: dict[str, float] = {}
         self._broken_off: dict[str, Flow] = {}
 
     def begin(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool) -> None:
@@ -156,6 +157,11 @@ class Proofs:
             size = max(1, round(before.size - before.done))
         flow = self._open[version] = Flow(
             self._machine, version, size, done, True, order.ahead or order.is_shared
+        )
+        # While another site reads, only the growth of the figure matters.
+        is_hashed = is_proof and not is_outrun
+        self._hash_rates[version] = (
+            manifest.bytes / (answer_at - self._clock.now) if answer_at and is_hashed else 1e9
         )
         if took_s is not None and (is_outrun or flow.size or not network.reaches_origin):
             flow.turn, flow.began_at = -1, self._clock.now
@@ -186,8 +192,8 @@ class Proofs:
             if flow.turn >= 0:
                 self._network.settle(flow)
             if (now := self._clock.now) >= flow.began_at + _FIRST_NEWS_S:
-                # While the origin hashes, only the growth of the figure matters.
-                self._tell(Confirming(flow.version, int(flow.done or 1e9 * (now - flow.began_at))))
+                hashed_bytes = self._hash_rates[flow.version] * (now - flow.began_at)
+                self._tell(Confirming(flow.version, int(flow.done or hashed_bytes)))
 
     def _done(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool, flow: Flow) -> None:
         version = order.version

@@ -105,7 +105,7 @@ class SimulatedMachine:
         world, clock = self._world, self._clock
         store_bytes = DiskBudget.of_cap(world.fleet.disk_bytes).store_bytes
         store = self.store = Store(store_bytes, self._actions_due, self.memory.capacity * world.verifies)
-        store.condition = Condition.SOUND
+        store.condition, store.fetch_bytes_per_s = Condition.SOUND, world.network.links[self.index]
         self._reads = CustodyReads(store, self._actions_due, self._disk, clock, self.advance)
         self._proofs = Proofs(
             self.index,

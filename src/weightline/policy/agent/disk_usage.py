@@ -278,6 +278,12 @@ class DiskUsage:
     def memory_bytes(self) -> int:
         return sum(copy.manifest.bytes for copy in self.in_memory.values())
 
+    @property
+    def free_bytes(self) -> int:
+        """It includes what a head start has taken."""
+        booked_bytes = self.freed_by([self.head_start]) if self.head_start else 0
+        return self.capacity_bytes - self.used_bytes + booked_bytes
+
     def is_listed(self, copy: Copy) -> bool:
         return copy.stage is Stage.LISTED and self.copies.get(copy.version) is copy
 

@@ -167,7 +167,7 @@ class InMemory:
         ):
             return False
         records = sum(footprint_in_memory(each, usage.unit_bytes).own.bytes for each in manifests)
-        return usage.used_bytes + records <= usage.capacity_bytes
+        return records <= usage.free_bytes
 
     def take(self, manifests: Iterable[Manifest], stages: Stages, now: float) -> None:
         copies = (Copy(each, now, advanced_at=now, in_memory=True, awaits_disk=True) for each in manifests)

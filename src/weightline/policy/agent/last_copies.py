@@ -25,8 +25,6 @@ REMEMBER_TROUBLE_S = 30.0
 OVERDUE_S = 2.0
 SHARED_OVERDUE_S = 0.5
 """The same if another custodian could read its copy. A store that needs no read has answered by then."""
-SLOW_S = 0.5
-"""A look at a store and the end of a custody take less."""
 RETRY_S = 1.0
 ASKED_AT_ONCE = 128
 """Further questions wait until some of these have been answered, or are overdue."""
@@ -67,6 +65,8 @@ class _Check:
     news: LookedElsewhere | Confirming | None = None
     furthest: tuple[int, ...] = (0, 0)
     """The most that any try has reached: of bytes, and of ranges."""
+    bytes_per_s: float = 0.0
+    """Of all this machine's reads since it was asked, as of the latest news."""
     answered_at: float = inf
     """Infinite while the question is out."""
     called_off: bool = False
@@ -139,10 +139,11 @@ class LastCopies:
             furthest = tuple(map(max, check.furthest, (news.read_bytes, news.ranges)))
             if furthest != check.furthest or not (check.news and check.problem(now)):
                 check.news, check.furthest = news, furthest
+            check.bytes_per_s = news.read_bytes / max(now - check.asked_at, 1e-3)
         elif news.called_off:
             del self._checks[news.version]
         else:
-            check.news, check.answered_at = news, now
+            check.news, check.answered_at, check.bytes_per_s = news, now, 0.0
             if wait := self._waits.get(news.version):
                 wait.looked, wait.was_marked = check.confirmed, wait.was_marked and not news.lost
                 if news.lost:
@@ -214,11 +215,16 @@ class LastCopies:
             self.may_go(v, now) or eviction in self._passed_for(v) or v in marked for v in versions
         )
 
-    def are_slow(self, versions: Iterable[str], now: float) -> bool:
-        """Whether the wait for one of them is known to be more than a look and a commit."""
-        checks = filter(None, map(self._checks.get, versions := [v for v in versions if v in self._waits]))
-        is_reading = any(check.news and not check.confirmed for check in checks)
-        return is_reading or any(now >= self._waits[version].since + SLOW_S for version in versions)
+    def expected_s(self, doubtful: Doubtful, now: float) -> float:
+        """How much longer their wait will last: by the rate of their reads, or else as long as it has."""
+        awaited = {version: each for version, each in doubtful.items() if version in self._waits}
+        waited_s = now - min((self._waits[version].since for version in awaited), default=now)
+        checks = [c for c in map(self._checks.get, awaited) if c and c.news and not c.confirmed]
+        if not checks:
+            return waited_s
+        bytes_per_s = max(check.bytes_per_s for check in checks)
+        total_bytes = sum(manifest.bytes if manifest else inf for manifest in awaited.values())
+        return total_bytes / bytes_per_s - waited_s if bytes_per_s else inf
 
     def late(self, now: float) -> list[str]:
         return [version for version, check in self._checks.items() if check.is_late(now)]
@@ -323,9 +329,7 @@ class LastCopies:
             is_overdue = now >= wait.since + (SHARED_OVERDUE_S if is_shared and not is_calm else OVERDUE_S)
             wait.goes_well &= not (needs_custodian or is_overdue or (check and check.problem(now)))
             renews = eviction in wait.proved_for and not ahead and any(v != version for v in unanswered)
-            asked = ConfirmElsewhere(
-                version, doubtful[version], is_calm, renews, alone, is_shared=is_shared
-            )
+            asked = ConfirmElsewhere(version, doubtful[version], is_calm, renews, alone, is_shared=is_shared)
             if check and check.confirmed and not (check.proves or eviction in wait.proved_for):
                 del self._checks[version]
                 check = None

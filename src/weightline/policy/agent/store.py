@@ -57,6 +57,8 @@ RETRY_SURVEY_S = 5.0
 RETRY_REMOVAL_S = 600.0
 LEAST_HEAD_START = 0.02
 """A fetch begins ahead of its victims' checks if this share of it fits into the free space."""
+BEARABLE_S = 0.4
+"""A start takes no memory to be spared a shorter wait for its victims."""
 MAX_DISK_FAILURES = 4
 """A version fails at this many disk errors. Earlier ones may be down to a file that vanished."""
 
@@ -104,6 +106,8 @@ class Store:
         self.refusals: dict[str, Reason] = {}
         """By pin id, the pins whose versions do not fit together. The caller rejects them and clears this."""
         self.damaged_files = 0
+        self.fetch_bytes_per_s = 0.0
+        """The best that a fetch has reached."""
         self.error = ""
         """Why the disk last could not be listed, unless it is only full."""
         self._actions_due = actions_due
@@ -221,6 +225,8 @@ class Store:
 
     def progressed(self, tick: Tick, now: float) -> None:
         self.health.hear(tick, now)
+        rates = (work.bytes_per_s for work in tick.fetches.values())
+        self.fetch_bytes_per_s = max([self.fetch_bytes_per_s, *rates])
         self._stages.progressed(tick, now)
 
     def failed(self, event: Failed, now: float) -> None:
@@ -548,11 +554,11 @@ class Store:
             if is_behind and not self.usage.at_stake(eviction).keys().isdisjoint(self.last_copies.failed()):
                 return  # They are asked about again once that has been forgotten.
             if self._await_victims(eviction, newcomers, attempts, needs, now):
-                if urgent and self._fit_in_memory(attempts, newcomers, needs):
-                    if self.last_copies.are_slow(self.usage.at_stake(eviction), now):
-                        self.in_memory.take([attempt.manifest for attempt in attempts], self._stages, now)
-                        self._held_up = {v: work for v, work in self._held_up.items() if v not in newcomers}
-                elif self._merits_head_start(attempt := attempts[0], newcomers, needs):
+                may_begin = self._merits_head_start(attempt := attempts[0], newcomers, needs)
+                if urgent and not kin and self._merits_memory(attempts, eviction, may_begin, needs, now):
+                    self.in_memory.take([attempt.manifest for attempt in attempts], self._stages, now)
+                    self._held_up = {v: work for v, work in self._held_up.items() if v not in newcomers}
+                elif may_begin:
                     attempt.had_head_start = True
                     copy = Copy(attempt.manifest, now, advanced_at=now)
                     self._stages.give_head_start(copy, newcomers[copy.version])
@@ -624,14 +630,18 @@ class Store:
                 self._held_up[work.version] = work
         return True
 
-    def _fit_in_memory(self, attempts: list[_Attempt], newcomers: Collection[str], needs: Needs) -> bool:
-        """Not the repairs that come with them, and not while the file system itself is full."""
-        if not self.leases.allow_memory_first or len(newcomers) > len(attempts):
+    def _merits_memory(
+        self, attempts: list[_Attempt], eviction: Eviction, has_head_start: bool, needs: Needs, now: float
+    ) -> bool:
+        """Only if the checks would outlast a head start, since a server keeps that memory while it runs."""
+        usage, manifests = self.usage, [attempt.manifest for attempt in attempts]
+        if not self.leases.allow_memory_first or any(each.lack or each.failed_in_memory for each in attempts):
             return False
-        if any(is_delta(version) or version in needs.disk_only for version in newcomers):
+        if any(is_delta(each.version) or each.version in needs.disk_only for each in manifests):
             return False
-        has_trouble = any(attempt.lack or attempt.failed_in_memory for attempt in attempts)
-        return not has_trouble and self.in_memory.can_take([each.manifest for each in attempts], self.usage)
+        hidden_s = usage.free_bytes / (self.fetch_bytes_per_s or inf) if has_head_start else 0.0
+        is_slow = self.last_copies.expected_s(usage.at_stake(eviction), now) > hidden_s + BEARABLE_S
+        return is_slow and self.in_memory.can_take(manifests, usage)
 
     def _merits_head_start(self, attempt: _Attempt, newcomers: dict[str, Footprint], needs: Needs) -> bool:
         """Only a plain download that a start waits for, and only once, since it is lost if it is given up."""
@@ -659,6 +669,8 @@ class Store:
             self.evictor.evict(eviction, needs)
             self._stages.give_room()
             self.reserve.review_at = now
+        elif self._merits_memory([self._attempt(copy.manifest)], eviction, True, needs, now):
+            self._stages.abandon(copy)
         elif (work := self._held_up.get(version)) and not needs.awaited.keys() <= self.usage.copies.keys():
             # Another start may be able to use the free space at once.
             self._stages.abandon(copy)
