@@ -38,6 +38,11 @@ def full_disks(holders, *events, disk_bytes_per_s=20 * MB, evidence="read"):
     return Workload("full", fleet, models, events, preload=preload)
 
 
+def spare_no_memory(monkeypatch):
+    """A smaller page cache would also cost each start its reads of the disk."""
+    monkeypatch.setattr("weightline.policy.agent.in_memory.MOST_AWAITING_DISK", 0)
+
+
 @pytest.mark.parametrize(
     ("holders", "evidence", "wait_s", "reads"),
     [
@@ -50,8 +55,12 @@ def full_disks(holders, *events, disk_bytes_per_s=20 * MB, evidence="read"):
         (5, "read", 10.4, 0),
     ],
 )
-def test_a_fetch_waits_only_for_a_whole_read_of_its_victim(holders, evidence, wait_s, reads):
+def test_a_fetch_waits_only_for_a_whole_read_of_its_victim_and_only_with_no_memory(
+    monkeypatch, holders, evidence, wait_s, reads
+):
     workload = full_disks(holders, StartEvent(1, "new:1", 1, 5), evidence=evidence)
+    assert simulate(workload, OURS).summary.wait_max_s == pytest.approx(10.4, abs=0.2)
+    spare_no_memory(monkeypatch)
     result = simulate(workload, OURS)
     assert result.summary.wait_max_s == pytest.approx(wait_s, abs=0.3)
     assert result.proof_bytes == pytest.approx(reads * 100 * MB, abs=MB)
@@ -113,7 +122,13 @@ def test_custody_does_not_go_round_among_machines_that_all_need_room(seed):
     assert summary.wait_p99_s < 1.4 * summary.floor_s
 
 
-def test_a_burst_onto_last_copies_takes_the_origins_time_to_hash_them_and_one_fetch():
+def test_a_burst_onto_last_copies_takes_one_fetch():
+    summary = simulate(generate("sole-victims", 5), OURS).summary
+    assert summary.wait_p99_s < 1.1 * summary.floor_s and not summary.violations
+
+
+def test_with_no_memory_it_also_takes_the_origins_time_to_hash_them(monkeypatch):
+    spare_no_memory(monkeypatch)
     summary = simulate(generate("sole-victims", 5), OURS).summary
     assert 16 / 4 + 0.88 < summary.wait_p99_s / summary.floor_s < 16 / 4 + 1.1
 

@@ -14,13 +14,13 @@ def test_a_cold_burst_onto_preemptible_work_waits_little_more_than_its_fetch():
     assert summary.wait_p99_s <= 1.15 * summary.floor_s
 
 
-@pytest.mark.parametrize(("evidence", "floors"), [("look", 1.15), ("hash", 1.65), ("read", 2.4)])
-def test_on_a_small_fleet_it_also_waits_for_the_reads_of_its_victims_where_they_need_any(evidence, floors):
+@pytest.mark.parametrize("evidence", ["look", "hash", "read"])
+def test_on_a_small_fleet_it_waits_for_no_read_of_its_victims(evidence):
     """Nearly every version loses a custodian here, and hashing them all takes the origin 0.7 floors."""
     workload = generate("preempting-burst", 1, machines=22)
     workload = replace(workload, fleet=replace(workload.fleet, origin_evidence=evidence))
     summary = simulate(workload, PlannerSettings()).summary
-    assert summary.wait_p99_s <= floors * summary.floor_s
+    assert summary.wait_p99_s <= 1.15 * summary.floor_s
 
 
 def test_the_same_burst_is_refused_if_that_work_is_not_preemptible():

@@ -89,6 +89,8 @@ class FakeDisk:
         manifests = [layout.decode_manifest(file.content) for file in self.files(layout.MANIFESTS).values()]
         folders = tuple(path for path, node in self.walk() if isinstance(node, Folder))
         found = tuple(filter(None, manifests))
+        for name in [n for n in self.memory if self.find(f"{layout.COPIES}/{n}") not in (None, *self._links)]:
+            self.take(actions.FreeMemory(name))
         linked = (path.rpartition("/")[2] for path, node in self.walk() if node in self._links)
         return DiskScanned(job, self.stamps(self.files()), folders, found, frozenset((*self.memory, *linked)))
 

@@ -1,4 +1,7 @@
-"""A real agent fetches into its free space while its victim is unconfirmed, and no further."""
+"""A real agent fetches into its free space while its victim is unconfirmed, and no further.
+
+The version does not fit in its memory.
+"""
 
 import os
 from contextlib import suppress
@@ -32,7 +35,7 @@ def descriptors(pid: str) -> list[str]:
 
 @pytest.mark.parametrize("crashes", [False, True])
 def test_it_stays_within_the_cap_and_ends_once_the_origin_has_confirmed_the_victim(up, tmp_path, crashes):
-    lab = up(machines=2, controllers=1, disk_bytes=CAP_BYTES)
+    lab = up(machines=2, controllers=1, disk_bytes=CAP_BYTES, memory_bytes=30 * MB)
     store = lab.layout.disk("m0").resolve()
     sizes = {"a.dat": 25 * MB, "b.dat": 20 * MB, "small.dat": 1000}
     sources = {

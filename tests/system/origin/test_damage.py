@@ -118,12 +118,12 @@ def test_a_last_copy_is_not_evicted_although_nobody_has_seen_the_damage(up, tmp_
         age((cluster.layout.disk("origin") / "objects").glob("v1,[!c]*"))
         HARMS[harm](stored(cluster, weights["lost:1"]))
         run_replicas(cluster, "new:1")
-        assert {copy.version for copy in client.copies()} == {"lost:1", "new:1"}
+        eventually(lambda: {copy.version for copy in client.copies()} == {"lost:1", "new:1"})
         eventually(lambda: "'w' of lost:1" in notices(cluster))
 
 
 def test_a_start_says_so_while_a_last_copy_waits_for_an_origin_that_is_away(up):
-    cluster = up(machines=1, disk_bytes=32_000_000)
+    cluster = up(machines=1, disk_bytes=32_000_000, memory_bytes=0)
     publish(cluster, "old:1", 20_000_000, warm=1)
     publish(cluster, "new:1", 20_000_000, warm=0)
     with cluster.client() as client:

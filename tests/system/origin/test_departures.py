@@ -283,7 +283,7 @@ async def test_that_list_outlasts_a_restart_if_it_is_whole_and_of_this_catalog(f
 
 
 def test_a_copy_that_another_machine_vouches_for_is_evicted_while_the_origin_is_away(up):
-    cluster = up(machines=2, disk_bytes=50_000_000)
+    cluster = up(machines=2, disk_bytes=50_000_000, memory_bytes=0)
     publish(cluster, "old:1", 30_000_000, warm=2)
     publish(cluster, "new:1", 25_000_000, warm=0)
     with cluster.client() as client:
@@ -294,7 +294,7 @@ def test_a_copy_that_another_machine_vouches_for_is_evicted_while_the_origin_is_
 
 
 def test_rot_that_keeps_size_and_date_costs_no_last_copy(up, tmp_path):
-    cluster = up(machines=1, disk_bytes=5_000_000)
+    cluster = up(machines=1, disk_bytes=5_000_000, memory_bytes=0)
     with cluster.client() as client:
         client.publish("m:1", write_folder(tmp_path / "m", {"w": WEIGHTS}), warm=1)
         publish(cluster, "new:1", 3_000_000, warm=0)

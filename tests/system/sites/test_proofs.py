@@ -17,11 +17,13 @@ from weightline.records.sites import Site
 
 SITES = ({"name": "a"}, {"name": "b"}, {"name": "g", "guest": True})
 MODEL_BYTES = 4_000_000
+FULL = {"disk_bytes": round(2.7 * MODEL_BYTES), "memory_bytes": 0}
+"""A start must evict before its fetch can end."""
 
 
 @pytest.fixture(scope="module")
 def lab(shared_up):
-    lab = shared_up(sites=SITES, machines=1, controllers=1, disk_bytes=round(2.7 * MODEL_BYTES))
+    lab = shared_up(sites=SITES, machines=1, controllers=1, **FULL)
     for site in "ab":
         await_state(lab, "g", site, "reachable")
     return lab
@@ -146,7 +148,7 @@ def test_rot_that_one_site_has_found_has_the_others_keep_their_copies(up):
 
 
 def test_a_senior_whose_copy_has_rotted_does_not_cost_the_junior_its_sound_one(up):
-    lab = up(sites=SITES[:2], machines=1, controllers=1, disk_bytes=round(2.7 * MODEL_BYTES))
+    lab = up(sites=SITES[:2], machines=1, controllers=1, **FULL)
     junior, senior = "ab" if seniors(Site("a"), "both:1", "b") else "ba"
     await_state(lab, junior, senior, "reachable")
     publish(lab, "both:1", MODEL_BYTES, warm=0)

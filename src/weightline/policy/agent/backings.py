@@ -32,12 +32,12 @@ class Backings:
         usage, was_unkept, self._unkept = stages.usage, self._unkept, set()
         for version, each in list(usage.in_memory.items()):
             if each.stage is Stage.LISTED and each.awaits_disk:
-                is_idle = not (version in needs.pinned or version in needs.awaited)
+                is_stuck = copy_folder(backing_of(version)) in self._evictor.stuck
+                may_move = not (version in needs.pinned or version in needs.awaited or is_stuck)
                 if not (written := usage.copies.get(backing_of(version))):
                     yield replace(each.manifest, version=backing_of(version))
-                elif is_idle and written.stage is Stage.LISTED:
-                    if copy_folder(written.version) not in self._evictor.stuck:
-                        stages.move_to_disk(each, written, now)
+                elif may_move and written.stage is Stage.LISTED:
+                    stages.move_to_disk(each, written, now)
             elif each.stage is Stage.LISTED and not self._evictor.is_kept(version, needs):
                 self._unkept.add(version)
                 # Only into room that nobody wants, or it and other copies would evict each other in turn.

@@ -138,7 +138,8 @@ class Planner:
         if isinstance(record, Start):
             self.start_changed(old if isinstance(old, Start) else None, record if new else None, now)
         elif isinstance(record, Inventory):
-            index.set_inventory(host := self._fleet.host(record.name), record.versions if new else (), now)
+            index.set_in_memory(host := self._fleet.host(record.name), record.in_memory if new else ())
+            index.set_inventory(host, record.versions if new else (), now)
             host.has_failed_store = bool(new and record.failure)
             if new and not record.versions and (old is None or not self._fleet.alive & host.bit):
                 self._newcomers.joined(host, now)

@@ -133,12 +133,14 @@ class CopyIndex:
                 self._await_copy(host, version, start, now)
         self.set_load(host, host.load if host.load in host.held else None)
 
+    def set_in_memory(self, host: MachineEntry, names: tuple[str, ...]) -> None:
+        for version in map(self.version, sorted({*host.in_memory} ^ {*names})):
+            version.in_memory ^= host.bit
+        host.in_memory = names
+
     def on_disk(self, version: VersionState) -> Mask:
         """Its holders, but for those that have it in memory alone."""
-        if not (version.record and version.record.terms.in_memory):
-            return version.holders
-        inventories, hosts = self.state.inventories, (self.fleet.hosts[i] for i in members(version.holders))
-        return sum(host.bit for host in hosts if version.name not in inventories[host.name].in_memory)
+        return without(version.holders, version.in_memory)
 
     def lasting(self, version: VersionState) -> Mask:
         """Its holders, but for those that would lose it in a reboot."""

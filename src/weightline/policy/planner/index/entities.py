@@ -139,6 +139,7 @@ class MachineEntry:
     load_deadline: float = 0.0
     """An agent may be unable to keep a copy in memory, and so never report that it does."""
     reads: set[VersionState] = field(default_factory=set)
+    in_memory: tuple[str, ...] = ()
     clearing_for: Collection[str] = ()
     """The copies for whose room its standbys have had to go, until they have arrived or are given up."""
     called_off: set[str] = field(default_factory=set)
@@ -241,6 +242,8 @@ class VersionState:
     gpus: int = 1
     """What its latest start asked for; at least 1."""
     holders: Mask = 0
+    in_memory: Mask = 0
+    """Those of `holders` whose copies are in a tmpfs."""
     incoming: Mask = 0
     verified: Mask = 0
     """Holders that can pin it without reading it."""
