@@ -67,6 +67,7 @@ def cached(cluster, client, version) -> Path:
     (start,) = run_replicas(cluster, version)
     assert sha256_of_files(start.model_dir) == {f.path: f.sha256 for f in client.get_version(version).files}
     stop_all(client, version)
+    eventually(lambda: not Path(start.model_dir).is_symlink())
     return Path(start.model_dir)
 
 

@@ -135,6 +135,24 @@ def test_a_fault_costs_it_only_before_it_is_written(fault, is_written):
     assert agent.fetched.count("new") == 1
 
 
+@pytest.mark.parametrize("is_wanted", [True, False])
+def test_a_fetch_into_memory_resumes_after_a_crash(is_wanted):
+    cluster = full()
+    agent = cluster.nodes["m0"].agent
+    chores = agent.fetch_chores
+    agent.fetch_chores = lambda: [] if "config" in agent.fetched else chores()
+    start = cluster.start("new:1", "m0")
+    cluster.run(1.5)
+    assert agent.disk.memory and "new" not in agent.fetched
+    del agent.fetch_chores
+    if not is_wanted:
+        cluster.submit(commands.StopStarts((start,)))
+    cluster.restart("m0")
+    cluster.run(1)
+    assert (cluster.latest(start).state is State.RUNNING) == is_wanted == bool(agent.disk.memory)
+    assert agent.fetched.count("config") == 1
+
+
 @pytest.mark.parametrize("survival", [0, 0.5, 1])
 def test_no_loss_of_power_during_the_move_loses_the_copy(survival):
     for steps in range(100):

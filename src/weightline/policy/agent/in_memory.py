@@ -5,7 +5,7 @@ start would otherwise wait for the checks of its victims. journal/start-first.md
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from itertools import chain
 from math import inf
 
@@ -115,10 +115,9 @@ class InMemory:
     def place(self, manifest: Manifest, stages: Stages, needs: Needs, now: float) -> bool:
         """Reserves it in memory, in place of any room on the disk to which nothing has been written yet."""
         usage, version, name = stages.usage, manifest.version, copy_folder(manifest.version)
-        reserved, held = usage.copies.get(version), usage.deltas.get(delta_name(version))
+        reserved, delta = usage.copies.get(version), _delta_of(version, usage, needs.ahead)
         if reserved and (reserved.in_memory or reserved.stage is not Stage.RESERVED or reserved.precious):
             return False
-        delta = needs.ahead.get(delta_name(version)) or (held.manifest if held else None)
         if not ((delta and delta.in_memory) or self.owes(manifest, usage)) or version in self.refused:
             return False
         if usage.is_precious(name) or backing_of(version) in usage.copies:
@@ -155,8 +154,13 @@ class InMemory:
             self._recalled.add(version)
         return True
 
-    def can_take(self, manifests: Collection[Manifest], usage: DiskUsage) -> bool:
-        """Whether these could await their room here. Nothing is given up for that."""
+    def can_take(self, manifests: Collection[Manifest], usage: DiskUsage, needs: Needs) -> bool:
+        """Whether these could await their room here. Nothing is given up for that.
+
+        A release for memory that must be written is the next one's base, which has to be on the disk.
+        """
+        if any(_is_for_memory(each.version, usage, needs.ahead) for each in manifests):
+            return False
         if sum(each.bytes for each in manifests) > self._room_bytes(usage) or not self._capacity_bytes:
             return False
         if len(usage.awaiting_disk()) + len(manifests) > MOST_AWAITING_DISK:
@@ -177,8 +181,7 @@ class InMemory:
     def surveyed(self, usage: DiskUsage) -> None:
         """No record says why a copy is in memory. One that could not be placed there now awaits the disk."""
         for version, copy in usage.in_memory.items():
-            delta = usage.deltas.get(delta_name(version))
-            may_stay = (delta and delta.manifest.in_memory) or version in self.kept
+            may_stay = _is_for_memory(version, usage, {}) or version in self.kept
             copy.awaits_disk = not (may_stay and _can_be_made_again(usage, copy.manifest))
 
     def confirm(self, stages: Stages, waiting: Collection[str]) -> None:
@@ -227,6 +230,16 @@ class InMemory:
         idle = (copy for copy in copies if not self._evictor.has_lease(copy.version, needs))
         idle = (copy for copy in idle if copy.version not in self.kept)
         return sorted(idle, key=lambda copy: -copy.used_at)
+
+
+def _delta_of(version: str, usage: DiskUsage, coming: Mapping[str, Manifest]) -> Manifest | None:
+    held = usage.deltas.get(name := delta_name(version))
+    return coming.get(name) or (held.manifest if held else None)
+
+
+def _is_for_memory(version: str, usage: DiskUsage, coming: Mapping[str, Manifest]) -> bool:
+    delta = _delta_of(version, usage, coming)
+    return delta is not None and delta.in_memory
 
 
 def _has_any(manifest: Manifest, digests: set[str]) -> bool:

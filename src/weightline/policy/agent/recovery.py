@@ -105,6 +105,19 @@ def recover(
         intact += [manifest] * is_intact
         _strand(usage, copy, {} if copy.in_memory else folder, inodes, is_intact)
 
+    # A fetch into memory goes on from what it has, unless the first orders no longer want it.
+    for manifest in survey.manifests:
+        name = copy_folder(manifest.version)
+        begun = (
+            tree[layout.STAGING].get(name, {}) if name in survey.in_memory.difference(folders, names) else {}
+        )
+        if begun.keys() == {file.path for file in manifest.files} and any(s.bytes for s in begun.values()):
+            usage.add(
+                Copy(manifest, now, advanced_at=now, in_memory=True), footprint_in_memory(manifest, unit)
+            )
+            names.append(name)
+            del tree[layout.STAGING][name]
+
     marks = (name + layout.DAMAGED for name in folders)
     # The record of a kept release is all that says how to make it again, so it stays through further crashes.
     owed = {copy_folder(m.version): m for m in survey.manifests if m.version in must_keep}
@@ -133,7 +146,9 @@ def recover(
         steps = [Sync((layout.COPIES,)), *steps, durable.SYNC_REMOVALS]
     repairs = {v: m for v, m in found.items() if v not in usage.copies}
     lost = [repairs.pop(version) for version in sorted(repairs) if copy_folder(version) in survey.in_memory]
-    lost += [each for name, each in sorted(owed.items()) if name not in folders and each not in lost]
+    lost += [
+        each for name, each in sorted(owed.items()) if name not in {*folders, *names} and each not in lost
+    ]
     return Recovery(usage, steps, stray_bytes, repairs, damaged, lost)
 
 

@@ -641,7 +641,7 @@ class Store:
             return False
         hidden_s = usage.free_bytes / (self.fetch_bytes_per_s or inf) if has_head_start else 0.0
         is_slow = self.last_copies.expected_s(usage.at_stake(eviction), now) > hidden_s + BEARABLE_S
-        return is_slow and self.in_memory.can_take(manifests, usage)
+        return is_slow and self.in_memory.can_take(manifests, usage, needs)
 
     def _merits_head_start(self, attempt: _Attempt, newcomers: dict[str, Footprint], needs: Needs) -> bool:
         """Only a plain download that a start waits for, and only once, since it is lost if it is given up."""
