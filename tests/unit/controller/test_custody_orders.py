@@ -16,6 +16,7 @@ from weightline.policy.state import CatalogState
 from weightline.protocol.messages import Heartbeat
 from weightline.records.catalog import Deletion
 from weightline.records.custody import Custodian, Custody, Read
+from weightline.records.levels import LEVEL
 from weightline.records.machines import Inventory, Machine
 from weightline.records.orders import Orders
 from weightline.records.starts import Start, StartSpec, State
@@ -33,7 +34,9 @@ class Fleet:
     def __init__(self) -> None:
         self.state, self.clock = CatalogState(), SimpleNamespace(awake_s=0.0, listening_s=0.0, now=float)
         replica = SimpleNamespace(barred=())
-        image = SimpleNamespace(state=self.state, generation=1, revision=1, members=(), replica=replica)
+        image = SimpleNamespace(
+            state=self.state, generation=1, revision=1, members=(), replica=replica, format=LEVEL
+        )
         self.sessions = agents.AgentSessions(self.clock, image, Mock(still_s=0.0), Mock(), Mock())
         self.orders: dict[str, Orders] = {}
         self.sent = 0
