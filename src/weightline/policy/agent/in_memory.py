@@ -17,7 +17,7 @@ from weightline.policy.agent.layout import backing_of, is_backing
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.recipes import ingredients
 from weightline.policy.agent.stages import Stages
-from weightline.policy.footprint import footprint_in_memory
+from weightline.policy.footprint import Room, footprint_in_memory
 from weightline.records.custody import CustodyOrders
 from weightline.records.machines import copy_folder
 from weightline.records.manifests import Hop, Manifest
@@ -165,18 +165,19 @@ class InMemory:
             return False
         if len(usage.awaiting_disk()) + len(manifests) > MOST_AWAITING_DISK:
             return False
-        if any(
-            copy_folder(m.version) in usage.leftovers or backing_of(m.version) in usage.copies
-            for m in manifests
-        ):
+        # An earlier fetch's files may be the last good ones. A loss of power can also leave a bare folder.
+        left = (usage.leftovers.get(copy_folder(each.version), Room()) for each in manifests)
+        is_backed = any(backing_of(each.version) in usage.copies for each in manifests)
+        if is_backed or any(room.inodes > 1 for room in left):
             return False
         records = sum(footprint_in_memory(each, usage.unit_bytes).own.bytes for each in manifests)
         return records <= usage.free_bytes
 
     def take(self, manifests: Iterable[Manifest], stages: Stages, now: float) -> None:
-        copies = (Copy(each, now, advanced_at=now, in_memory=True, awaits_disk=True) for each in manifests)
+        copies = [Copy(each, now, advanced_at=now, in_memory=True, awaits_disk=True) for each in manifests]
+        bare = [name for copy in copies if (name := copy_folder(copy.version)) in stages.usage.leftovers]
         unit = stages.usage.unit_bytes
-        stages.reserve({copy: footprint_in_memory(copy.manifest, unit) for copy in copies}, Eviction([], []))
+        stages.reserve({copy: footprint_in_memory(copy.manifest, unit) for copy in copies}, Eviction(bare, []))
 
     def surveyed(self, usage: DiskUsage) -> None:
         """No record says why a copy is in memory. One that could not be placed there now awaits the disk."""
