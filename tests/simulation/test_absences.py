@@ -32,7 +32,7 @@ def test_nothing_in_use_goes_and_nothing_retired_is_taken_up():
 
 @pytest.mark.parametrize("verdicts", BREAKAGES)
 def test_the_judge_notices_a_word_that_is_not_awaited_or_not_kept(verdicts):
-    runs = (run("--absences", "--first", n, "--seeds", 1, before=BREAKAGES[verdicts]) for n in range(8))
+    runs = (run("--absences", "--first", n, "--seeds", 4, before=BREAKAGES[verdicts]) for n in (0, 4))
     assert any(f"AssertionError: {each}" in failures for _, failures in runs for each in verdicts.split("|"))
 
 
