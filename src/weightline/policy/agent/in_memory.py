@@ -177,7 +177,9 @@ class InMemory:
         copies = [Copy(each, now, advanced_at=now, in_memory=True, awaits_disk=True) for each in manifests]
         bare = [name for copy in copies if (name := copy_folder(copy.version)) in stages.usage.leftovers]
         unit = stages.usage.unit_bytes
-        stages.reserve({copy: footprint_in_memory(copy.manifest, unit) for copy in copies}, Eviction(bare, []))
+        stages.reserve(
+            {copy: footprint_in_memory(copy.manifest, unit) for copy in copies}, Eviction(bare, [])
+        )
 
     def surveyed(self, usage: DiskUsage) -> None:
         """No record says why a copy is in memory. One that could not be placed there now awaits the disk."""
