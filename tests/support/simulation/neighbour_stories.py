@@ -205,6 +205,34 @@ for _what, _name in {"the_same_version": "m:1", "a_shared_file": "twin:1"}.items
         )
 
 
+async def _loses_no_unwitnessed_save(is_first: bool, world: WithMirror, a: SimulatedSite) -> None:
+    """`a` is down meanwhile, and then sees a neighbour that is blank, or has been silent all along."""
+    b = await _neighbour(world, a)
+    if not is_first:
+        await _save(world, b, "own:1")
+        await _stop(b)
+        await _cause_of(_purge(a, "m:1"))
+    await _save(world, a, "m:2")
+    await _stop(a)
+    earlier = dict(world.store.objects), dict(world.mirror.objects)
+    if not is_first:
+        await _restart(b)
+    await _save(world, b, "twin:1", like="m:2")
+    b.kill()
+    world.store.objects, world.mirror.objects = earlier
+    await _restart(a)
+    await _cause_of(_purge(a, "m:2"))
+    assert _keeps(world.store, "m:2"), UNWITNESSED
+
+
+UNWITNESSED = "a purge takes a file whose save nobody could have seen"
+OPEN = {
+    "a_first_save_survives_a_rollback_while_both_clusters_are_down": True,
+    "a_save_survives_a_rollback_to_before_a_silent_neighbours_return": False,
+}
+STORIES |= {name: partial(_loses_no_unwitnessed_save, is_first) for name, is_first in OPEN.items()}
+
+
 @story
 async def a_neighbour_that_has_saved_nothing_delays_nothing(world: WithMirror, a: SimulatedSite) -> None:
     await _stop(await _neighbour(world, a))
