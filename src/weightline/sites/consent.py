@@ -124,24 +124,35 @@ class Consents:
         return [each for name in versions for each in consents_to(self._state, name) if each.asker]
 
     async def _inquire(self, consents: Iterable[Consent], wants_back: bool = False) -> None:
-        by_asker = defaultdict[str, list[Consent]](list)
+        by_site, askees = defaultdict[str, list[Consent]](list), dict[str, int]()
         for each in consents:
-            if not has_lost_its_asker(self._state.sites, each):
-                by_asker[asker_of(each)].append(each)
-            elif self._sites.me and self._sites.me.guest and not each.by_rule:
-                # A trusted site has taken the proposal up itself.
-                for site in nearest_trusted(self._sites)[:1]:
-                    by_asker[site].append(each)
+            sites = self._who_may_carry(each)
+            askees[each.name] = len(sites)
+            for site in sites:
+                by_site[site].append(each)
+
+        def is_last_word(ended: Consent) -> bool:
+            """One site that has no record of a proposal says nothing of the others that go on with it."""
+            askees[ended.name] = askees.get(ended.name, 0) - 1
+            return askees[ended.name] == 0
 
         async def ask(site: str) -> None:
-            for first in range(0, len(by_asker[site]), MOST_RULINGS):
-                inquiry = Inquiry(by_asker[site][first : first + MOST_RULINGS], wants_back)
+            for first in range(0, len(by_site[site]), MOST_RULINGS):
+                inquiry = Inquiry(by_site[site][first : first + MOST_RULINGS], wants_back)
                 with suppress(WeightlineError):
                     news = await self._sites.ask(site, INQUIRE, inquiry, BRIEF_S if wants_back else ANSWER_S)
+                    news = replace(news, consents=tuple(filter(is_last_word, news.consents)))
                     if news.rulings or news.consents:
                         await self._home.submit(news)
 
-        await asyncio.gather(*map(ask, filter(self._sites.is_reachable, by_asker)))
+        await asyncio.gather(*map(ask, filter(self._sites.is_reachable, by_site)))
+
+    def _who_may_carry(self, consent: Consent) -> list[str]:
+        """Once its asker is removed, each trusted site that has consented takes the proposal up itself."""
+        if not has_lost_its_asker(self._state.sites, consent):
+            return [asker_of(consent)]
+        is_guest = self._sites.me and self._sites.me.guest
+        return nearest_trusted(self._sites) if is_guest and not consent.by_rule else []
 
     def _is_orphaned(self, consent: Consent) -> bool:
         return self._home.is_drill() or is_orphaned(self._state.sites, consent)
