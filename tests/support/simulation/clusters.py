@@ -30,7 +30,7 @@ from weightline.etcd.client import UnavailableError
 from weightline.etcd.gossip import Membership, Override, ReplicaNews, ReplicaPhase
 from weightline.etcd.supervisor import founding
 from weightline.etcd.supervisor.rejoin import Bootstrap
-from weightline.origin import checks, evidence, layout, reading
+from weightline.origin import checks, copies, evidence, layout, mirroring, reading
 from weightline.origin import store as origin_store
 from weightline.policy.state import CatalogState
 from weightline.records import commands
@@ -49,7 +49,7 @@ def simulate_surroundings(rng: Random) -> None:
     # On a busy host, a listing would pause at other items in each run.
     paging.time = SimpleNamespace(monotonic=lambda: asyncio.get_running_loop().time())
     # And what a store's object remembers would lapse at other moments.
-    for module in (origin_store, reading, checks, evidence):
+    for module in (origin_store, reading, checks, evidence, copies, mirroring):
         module.time = SimpleNamespace(monotonic=paging.time.monotonic, time=time.time)
     lasting.secrets = SimpleNamespace(token_hex=lambda count: rng.randbytes(count).hex())
     layout.time = SimpleNamespace(time_ns=lambda: int((EPOCH_S + asyncio.get_running_loop().time()) * 1e9))
