@@ -13,4 +13,4 @@ A server that can be shielded is launched on locked pages, and the disk is read 
 
 A [private copy](bugs/start_during_a_write_back_meets_older_rot.md) is a shield of its own. Its keeper reads the disk, and not the agent, since it must also decide while no agent runs.
 
-**Cost.** A cold start now takes the lock first, which [earlier figures](who-is-shielded.md) put at 0.5 to 80 ms a GB, and reads its files of under 1 MiB from the disk if they are older than its request. The disk is read once behind it, within the tenth of its time that such reads get. Until then, a direct read that the runtime has not declared waits, and a restart of the agent takes the server out of the endpoints, both as for a warm start. None of this was timed anew.
+**Cost.** A cold start now takes the lock first, which [earlier figures](who-is-shielded.md) put at 0.5 to 80 ms a GB, and reads its files of under 1 MiB from the disk if they are older than its request. The disk is read once behind it, within the tenth of its time that such reads get. Until then, a direct read that the runtime has not declared waits, and a restart of the agent takes the server out of the endpoints, both as for a warm start. [A cold start of 4 GB](mended-lab.md#the-lock-before-a-cold-launch) takes 0.14 s longer for it.
