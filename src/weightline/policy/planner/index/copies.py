@@ -304,10 +304,8 @@ class CopyIndex:
         changed = {*map(self.version, {*resident} ^ {*last.resident})}
         for version in changed:
             version.verified ^= host.bit
-        is_loaded = host.load is not None and host.load.name in resident
-        if changed or is_loaded:
-            self.dirty_machines[host] = None
-        changed |= self._set_reads(host, None if is_loaded else host.load)
+        self.dirty_machines[host] = None
+        changed |= self._set_reads(host, None if host.load and host.load.name in resident else host.load)
         held = sorted((v for v in changed if v in host.held), key=attrgetter("name"))
         warm = self._warm_among(host, held)
         for version in held:
