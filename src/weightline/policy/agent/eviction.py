@@ -234,7 +234,10 @@ class Evictor:
         victims = self._last_copies.order(self._candidates(needs, urgent), now)
         if lost := [version for version in self._last_copies.lost() if version in self._usage.made_from]:
             immune = {*immune, *self._usage.with_sources(lost)}
-        if (spared := needs.spared) or needs.sources or self._usage.made_from:
+        # A backing would take its release with it.
+        immune = {*immune, *map(backing_of, self._usage.in_memory.keys() & immune)}
+        spared = {*needs.spared, *map(backing_of, self._usage.in_memory.keys() & needs.spared)}
+        if spared or needs.sources or self._usage.made_from:
             least_s, bytes_per_s = WHOLE_FETCH
             sizes = (c.manifest.bytes for c in victims if c.version in spared or c.version in needs.sources)
             hopeless = self._last_copies.hopeless(least_s + max(sizes, default=0) / bytes_per_s, now)
