@@ -211,12 +211,12 @@ def _show_change(client: Client, deployment: DeploymentView, wait: bool, json: b
             say(latest)
 
         deployment = client.wait_for_deployment(deployment, on_poll=note)
-        why = "are on silent machines, or have processes that will not end"
+        why = "on silent machines, or with processes that will not end"
         if counts != {deployment.replicas}:
-            why = "may still be draining, since the count was changed meanwhile"
+            why = "that may still be draining, since the count was changed meanwhile"
         if left := sum(deployment.counts.values()) - deployment.replicas:
             print(
-                f"Not waited for: {left} more that {why}. "
+                f"Not waited for: {left} more {why}. "
                 f"They get no traffic; see `weightline starts --deployment {deployment.name}`.",
                 file=sys.stderr,
             )

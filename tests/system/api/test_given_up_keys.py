@@ -95,7 +95,7 @@ async def test_a_refusal_after_the_claim_leaves_the_outcome_unknown(monkeypatch)
     api.core.witnesses.objection_to.return_value = None
     api.core.origin.confirm_hold.side_effect = WeightlineError(Code.CONFLICT, "a purge took the hold")
     with pytest.raises(WeightlineError, match="a purge took") as raised:
-        await saving.save_new(api, "m:1", [], VersionBody(()), Terms(), None)
+        await saving.save_new(api, "m:1", [], VersionBody(()), Terms(), None, "")
     assert raised.value.reason.code is Code.CATALOG_UNAVAILABLE
 
 

@@ -30,6 +30,9 @@ def test_a_new_cluster_takes_over_what_a_release_stored(release: str) -> None:
             "generation"
         ]
         cluster.run("catalog", "restore", cluster.root / "backup", "--discard", generation, "--take-over")
+        if release == "0.9.0":
+            # As the runbook says of a mirror that is gone: the backup names one at the old origin's address.
+            cluster.run("mirror", "remove", "mirror")
         for name in MACHINES:
             cluster.join(name, "--label", "site=a", gpus=4, rack=f"rack-{name}")
         cluster.await_ready(*MACHINES)

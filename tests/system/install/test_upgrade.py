@@ -115,7 +115,9 @@ def test_nodes_of_an_earlier_release_are_refused_by_name(tmp_path: Path) -> None
             eventually(lambda o=other: f"controller {o} is of a release before 0.9.0" in cluster.log("c0"))
         with cluster.client() as client:
             eventually(lambda: client.cluster().leader in ("c1", "c2"))
+            cluster.release = earlier
             cluster.run("publish", "kept:1", write_model(tmp_path / "m", {"a.bin": 100}, "kept:1"))
+            cluster.release = None
             assert [each.name for each in client.cluster().controllers if each.state != "voting"] == ["c0"]
 
         # An operator who goes on regardless loses nothing.
