@@ -23,6 +23,13 @@ def machine(up, tmp_path):
         yield made
 
 
+def server_of(start):
+    """Its children have its id too, and so may a server of another test's cluster."""
+    address = start.endpoint.split(":")
+    own = [each for each in marked(START_VARIABLE, start.id) if each.cmdline()[-2:] == address]
+    return min(own, key=lambda each: (each.create_time(), each.pid))
+
+
 def is_flagged(machine, start) -> bool:
     return bool((reason := machine.client.get_start(start.id).reason) and reason.cause == COPY_DAMAGED)
 
@@ -90,7 +97,7 @@ def test_a_server_stands_still_once_its_agent_and_both_lockers_are_killed(machin
     machine.make_resident("m:1")
     machine.rot("m:1")
     (start,) = run_replicas(machine.cluster, "m:1", runtime="reader")
-    (server,) = marked(START_VARIABLE, start.id)
+    server = server_of(start)
     lockers = [machine.mapper(name) for name in (PROCESS_NAME, TWIN_NAME)]
     for process in (lockers[0].parent(), *lockers):
         process.kill()
@@ -104,7 +111,7 @@ def test_a_server_meets_no_rot_before_its_keeper_hears_that_both_lockers_are_gon
     right = machine.make_resident("m:1")
     machine.rot("m:1")
     (start,) = run_replicas(machine.cluster, "m:1", runtime="reader")
-    (server,) = marked(START_VARIABLE, start.id)
+    server = server_of(start)
     lockers = [machine.mapper(name) for name in (PROCESS_NAME, TWIN_NAME)]
     with ExitStack() as late:
         for process in (lockers[0].parent(), server.parent()):  # This draws out the moment.
