@@ -47,6 +47,8 @@ from weightline.records.reasons import WeightlineError
 
 _TICK_S = 0.1
 _BUSY_TICK_S = 0.02
+_COMMITTING_TICK_S = 0.3
+"""If the last turn saw a commit. An election begins only after a longer silence than this."""
 _LONE_TICK_S = 0.5
 """A sole replica has no election to follow. News of another controller wakes it at once."""
 _SILENCE_S = 30.0
@@ -517,7 +519,7 @@ class Replica:
         silent_s, patience_s = 0.0, _SILENCE_S * 2 ** min(self._failures, 6)
         rotate_at, restarted, progress = 0.0, False, CopyProgress(member.copy)
         while process.exit_status is None:
-            began, changed = monotonic(), False
+            began, changed, revision = monotonic(), False, member.etcd.revision
             try:
                 if founding:
                     waiting = member.stopped_runs()
@@ -563,7 +565,8 @@ class Replica:
             if not changed:
                 await self._revoke_barred()
                 is_alone = member.trusted and len(self.rejoin.own.membership.everyone) == 1
-                tick_s = _LONE_TICK_S if is_alone else _TICK_S
+                is_committing = member.trusted and member.etcd.revision > revision
+                tick_s = _LONE_TICK_S if is_alone else _COMMITTING_TICK_S if is_committing else _TICK_S
                 await self._pause(tick_s if member.opened else _BUSY_TICK_S)
             silent_s += min((monotonic() - began) / self.rejoin.stretch, 2.0)
         return f"etcd exited with status {process.exit_status}; see {process.log}"
