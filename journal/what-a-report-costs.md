@@ -57,13 +57,14 @@ A gain of a sixth does not bring 0.44 to 0.15. That would take a cheaper client 
 | Mere reads are reported once a heartbeat | By the count above, a tenth of the reports |
 | A report that only confirms its orders waits up to 0.1 s at the agent's controller | Three of a start's nine reports go on at once. The rest go in batches, unless the next step replaces them first |
 | A batch of reports puts off the next by 0.2 ms for each | Not measured alone. It bounds what one controller sends the others |
-| The index looks only at the copies that a report changes, and mere progress wakes no step | No review of a machine's 78 copies for each read. With the row before last, 37 steps a second became 26 |
+| The index looks only at the copies that a report changes, and mere progress wakes no step | A follower no longer reviews a machine's 78 copies for each read, and the leader does so only with its advice. With the row before last, 37 steps a second became 26 |
 | The URLs in a controller's heartbeat are checked once | 0.5 hundredths became 0.1 |
 | etcd is asked for its status every 0.3 s while commits flow, instead of every 0.1 s | An idle leader took 10.9 hundredths beside another's 12.0. An election takes at least 0.5 s of silence |
 
 ## Not chosen
 
 - **Keeping reports from the followers' planners,** and catching up at a failover. The index took 0.02 of a core over a whole `verify` of 68 s on the loaded host, and the leader needs every report anyway. It would only have lengthened failovers.
+- **Giving a machine no new advice when only its reads change.** It spared the leader more work in a `verify`, but the simulated `ramp-amid-traffic` then took over 1.5 floors on six of ten seeds, against three. Limiting it to reads that no start waits for did not help on the seed that was tried. Why is not known.
 - **A fixed rate of reports for each agent.** It would slow a machine with hundreds of small pins while the controllers are idle. The window costs nothing until they are late.
 - **Holding confirmations in the agent.** Reloads, attachments and a dead machine's return do wait for a report's revision. The controller has the orders at hand and can tell, also for agents of 0.9.0.
 - **A mirror in the benchmark.** Its first reading of the 400 versions cost the leader a tenth of a core for three minutes, which a settled site does not spend.
