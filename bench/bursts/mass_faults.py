@@ -63,7 +63,7 @@ class Singles:
 
 
 def strike(cluster: LocalCluster, case: str, names: list[str], rng: Random) -> float:
-    """Returns for how long the fault has kept every machine from fetching."""
+    """Returns how long it took until the last agent of a restart was listening."""
     began = time.monotonic()
     if case == "restart":
         cluster.fault("restart", *names)
@@ -99,10 +99,11 @@ def measure(cluster: LocalCluster, case: str, machines: int, explained: int) -> 
         for start in running[::-1][:explained]:
             why = client.explain(start.id)
             print(why.seconds, *why.decisions, *why.delays, sep="\n  ")
-        floors = [round((start.running_at - start.created_at - down_s) / FLOOR_S, 2) for start in running]
+        floors = [round((start.running_at - start.created_at) / FLOOR_S, 2) for start in running]
         return {
-            "down s": round(down_s, 1),
-            "floors beyond that: half, 90%, last": [floors[replicas * n // 10 - 1] for n in (5, 9, 10)],
+            "floors: half, 90%, last": [floors[replicas * n // 10 - 1] for n in (5, 9, 10)],
+            "of which down": round(down_s / FLOOR_S, 2),
+            "moves": sum(start.attempt - 1 for start in running),
             "origin copies": round(meters.origin_bytes / SIZE, 1),
         } | singles.finish()
 
