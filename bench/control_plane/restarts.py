@@ -5,9 +5,12 @@
 Light agents move no bytes, so this shows what the leader adds. `bursts.mass_faults` has real ones.
 """
 
+import re
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import nullcontext
+from math import inf
 
 from bench.bursts.mass_faults import Singles
 from bench.control_plane.busy_site import VERSIONS, BusyFleet, background
@@ -15,6 +18,16 @@ from bench.control_plane.fleet import WORKERS, light_fleet
 from bench.control_plane.measuring import Figures, parse_options, profile, show, watch_usage
 
 SIZE, FAULT_AT_S, SINGLES_A_SECOND = 40_000_000, 9.0, 5
+_STEPS = re.compile(rb'weightline_scheduler_decide_seconds_bucket{le="(\S+)"} (\S+)')
+
+
+def steps(fleet: BusyFleet) -> Counter[float]:
+    """How many of any leader's steps have taken at most so many seconds."""
+    counts = Counter[float]()
+    for url in fleet.urls():
+        for bound, count in _STEPS.findall(fleet.metrics(url)):
+            counts[float(bound)] += round(float(count))
+    return counts
 
 
 def burst_with(fleet: BusyFleet, fault: Callable[[], Figures], share: float) -> Figures:
@@ -23,9 +36,12 @@ def burst_with(fleet: BusyFleet, fault: Callable[[], Figures], share: float) -> 
     with watch_usage(fleet) as usage, fleet.client.tracker() as tracker:
         starts = fleet.client.start(version, round(share * fleet.machines))
         time.sleep(began + FAULT_AT_S - time.monotonic())
+        before = steps(fleet)
         figures = fault()
         starts = tracker.wait(starts, timeout_s=120)
     floors = sorted(round((each.running_at - each.created_at) / floor_s, 2) for each in starts)
+    during = steps(fleet) - before
+    figures["steps_over_s"] = {bound: during[inf] - during[bound] for bound in (0.1, 0.25, 0.5, 1.0)}
     fleet.client.stop(each.id for each in starts)
     figures["floors"] = [floors[len(floors) * tenths // 10 - 1] for tenths in (5, 9, 10)]
     figures["moves"] = sum(each.attempt - 1 for each in starts)
