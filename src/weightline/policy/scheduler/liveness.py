@@ -125,6 +125,11 @@ class Liveness:
     def is_booting(self, machine: str) -> bool:
         return self._power_cuts.hit(machine)
 
+    def is_only_restarting(self, machine: str) -> bool:
+        """Whether it will probably be back at once, with its servers running."""
+        is_awaited = machine in self.restart.expected and machine not in self._given_up
+        return is_awaited and not self._power_cuts.lost_power(machine)
+
     def is_silent(self, machine: str) -> bool:
         return machine in self._silent_since
 

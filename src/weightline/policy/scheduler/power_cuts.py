@@ -32,7 +32,10 @@ class PowerCuts:
 
     def hit(self, machine: str) -> bool:
         """Whether it will probably be back soon, with its copies."""
-        return self._kept >= 0 and machine in self._away and self._went_s[machine] in self._cuts
+        return self._kept >= 0 and self.lost_power(machine)
+
+    def lost_power(self, machine: str) -> bool:
+        return machine in self._away and self._went_s[machine] in self._cuts
 
     def _has_booted(self, machine: str) -> None:
         if (went_s := self._went_s.get(machine)) is not None:

@@ -103,3 +103,17 @@ def test_a_half_fetched_start_leaves_a_machine_at_once_if_most_of_the_fleet_is_s
     fleet.silence(*(start.machine for start in starts))
     fleet.commit()
     assert fleet.silent.isdisjoint(fleet.latest(start).machine for start in starts)
+
+
+def test_nothing_is_fetched_for_the_replicas_of_restarting_machines_until_the_returns_have_ended():
+    fleet = fleet_of(12)
+    fleet.scale("m:1", 2)
+    fleet.run(5)
+    busy, before = {start.machine for start in fleet.running()}, fleet.fetches()
+    fleet.silence(*fleet.catalog.machines)
+    for name in sorted(fleet.catalog.machines.keys() - busy):
+        restart(fleet, name)
+        fleet.run(0.5)
+        assert fleet.fetches() <= before
+    fleet.run(PAUSE_S + 1)
+    assert len(fleet.fetches() - before) == 2

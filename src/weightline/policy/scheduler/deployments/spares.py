@@ -5,11 +5,13 @@
 2. A replica that ended because its machine restarted is replaced on that machine, if the copy has survived.
 3. A machine that lost power with others that are back is probably booting. Nothing is fetched for its
    replicas, and unless a holder has room, they wait longer for it by as much as a fetch would take.
+4. While most agents restart, the few that are back would fetch for all the rest. So none gets a spare yet.
 
 `broken_groups` does the same for the members of groups.
 """
 
 from collections.abc import Collection
+from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -59,7 +61,7 @@ class Spares:
 
     def review(self) -> None:
         state, wishes, replaced = self._cache.state, [], set()
-        for machine in self._liveness.undecided:
+        for machine in filterfalse(self._liveness.is_only_restarting, self._liveness.undecided):
             may_fetch = not self._liveness.is_booting(machine)
             for start in state.starts_on[machine].values():
                 deployment = state.deployments.get(start.deployment or "")
