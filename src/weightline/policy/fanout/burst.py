@@ -33,7 +33,7 @@ MERGED_SHARE = 1 / 48
 """Machines that join within this share of a fetch are merged, so a larger version is no deeper."""
 PAUSED = 1_000
 """The demotion of a machine whose link a more pressing fetch has taken, or that has yet to make room."""
-ALWAYS_MENDED, MENDED_SHARE = 1_000, 1 / 8
+ALWAYS_MENDED, MENDED_SHARE = 100, 1 / 8
 """With more feeds to mend than both, new trees come seconds sooner, and most machines move anyway."""
 USUAL_UPLINK_LINKS = 4.0
 MERGES_FOR_GATEWAYS = 4

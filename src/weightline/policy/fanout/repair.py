@@ -64,7 +64,9 @@ class Repair:
 
     @property
     def loose(self) -> int:
-        return len(self._loose)
+        """How many edges `finish` has to find a parent for, if no machine is overloaded."""
+        readers = map(self._readers, range(self._stripes) if self.touched else ())
+        return len(self._loose) + sum(len(found[1:]) for found in readers)
 
     def take_out(self, member: Member) -> None:
         """Moves its children to where they have gone by themselves, or would go."""

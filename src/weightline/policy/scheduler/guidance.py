@@ -384,7 +384,10 @@ class Guide:
 
     def _receiver(self, name: str, version: str) -> Receiver:
         copy = self._fetching[name][version]
-        work = work_on(report := self._cache.reports.get(name), copy)
+        report = self._cache.reports.get(name)
+        if report and report.incarnation != self._cache.state.machines[name].incarnation:
+            report = None  # The connections that it lists have ended with that agent.
+        work = work_on(report, copy)
         is_awaited = self._is_awaited(name, version)
         if is_delta(version):
             share = work if copy == version else _work_on_share(report, version)

@@ -3,12 +3,13 @@
 import pytest
 
 from tests.support.policy.scheduling import Fleet
+from weightline.policy.fanout import Fanout
 from weightline.policy.planner import PlannerSettings
 from weightline.policy.scheduler.restarts import PAUSE_S, RESTART_S
 from weightline.records import commands
 from weightline.records.machines import Duty
 from weightline.records.reasons import Code
-from weightline.records.reports import CopyWork, Phase
+from weightline.records.reports import CopyWork, Phase, Presence
 from weightline.records.starts import Start, StartSpec, State
 
 SIZE, FETCH_S = 1_000_000, 20
@@ -117,3 +118,16 @@ def test_nothing_is_fetched_for_the_replicas_of_restarting_machines_until_the_re
         assert fleet.fetches() <= before
     fleet.run(PAUSE_S + 1)
     assert len(fleet.fetches() - before) == 2
+
+
+def test_trees_are_not_planned_around_what_an_earlier_agent_has_reported(monkeypatch):
+    fleet = fleet_of(12)
+    (start,) = half_fetched(fleet, 1)
+    fleet.silence(*fleet.catalog.machines)
+    fleet.run(1)
+    given, plan = {}, Fanout.plan_in_steps
+    monkeypatch.setattr(Fanout, "plan_in_steps", lambda *each: given.update(each[2]) or plan(*each))
+    fleet.submit(commands.RegisterAgent(start.machine, f"key-{start.machine}", "second", 0, 0, fleet.spec))
+    fleet.scheduler.set_presence(start.machine, Presence.HEARD, fleet.now)
+    fleet.run(1)
+    assert given[start.machine].work is None
