@@ -71,8 +71,8 @@ CASES = {"restart": restart, "cut": cut}
 
 
 def main() -> None:
-    options = parse_options(__doc__, CASES, machines=2_000, controllers=5)
-    settings = options.machines, VERSIONS, options.controllers, options.seed, options.logs
+    options = parse_options(__doc__, CASES, machines=2_000, controllers=5, versions=VERSIONS)
+    settings = options.machines, options.versions, options.controllers, options.seed, options.logs
     with light_fleet(*settings, kind=BusyFleet) as fleet, background(fleet) as errors:
         for name in options.cases or CASES:
             with profile(fleet, options.profile / name) if options.profile else nullcontext():
