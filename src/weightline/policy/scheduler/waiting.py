@@ -1,5 +1,6 @@
 """Starts that wait: moving them off machines that will not deliver, and failing them in the end."""
 
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import islice
@@ -81,10 +82,12 @@ class Waiting:
             return []
         size, gpus, (count, _) = spec.machines or 1, spec.gpus or 0, self._starts.within_quota(spec, count)
         unbooked = (state.starts[name] for name, wait in self._queued.items() if not wait.has_machine)
-        owed_gpus, slots = sum(start.spec.gpus or 0 for start in unbooked), 0
+        owed, slots = Counter(start.spec.gpus for start in unbooked if start.spec.gpus), 0
         for machine in map(state.machines.__getitem__, expected):
             if (free := self._starts.free_gpus(spec, machine)) is not None:
-                free, owed_gpus = max(0, free - owed_gpus), max(0, owed_gpus - free)
+                for each in sorted(owed, reverse=True):
+                    fitting = min(owed[each], free // each)
+                    owed[each], free = owed[each] - fitting, free - fitting * each
                 slots += free // gpus if gpus else count * size
             if slots >= count * size:
                 break
@@ -272,9 +275,14 @@ class Waiting:
         return held is not None and held.phase is Phase.PINNED
 
     def _move(self, start: Start, cause: str, give_up_machine: bool) -> None:
-        if (refusal := self._starts.move(start, cause)) and give_up_machine:
-            is_passing = refusal.code is Code.NO_CAPACITY and self._liveness.restart.expected
-            self._starts.unassign(start, _RESTARTING if is_passing and start.attempt == 0 else refusal)
+        if not ((refusal := self._starts.move(start, cause)) and give_up_machine):
+            return
+        if start.reason != _RESTARTING:
+            self._starts.unassign(start, refusal)
+        elif not self._liveness.restart.expected:
+            # It was let in only on the chance of room that has not come.
+            for member in self._cache.state.fellows(start):
+                cancel(self._cache, member, refusal)
 
     def _changed(self, old: Start | None, new: Start | None) -> None:
         if new and new.state is State.QUEUED and not new.group:

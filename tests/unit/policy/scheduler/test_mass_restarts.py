@@ -73,7 +73,32 @@ def test_starts_are_refused_again_once_the_machines_have_stayed_away():
     (early,) = fleet.start("m:1")
     fleet.run(RESTART_S + 1)
     (late,) = fleet.start("m:1")
-    assert (late.state, fleet.latest(early).reason.code) == (State.REFUSED, Code.NO_CAPACITY)
+    assert (late.state, fleet.latest(early).state) == (State.REFUSED, State.FAILED)
+    assert fleet.latest(early).reason.code is Code.NO_CAPACITY
+
+
+def test_starts_that_are_queued_one_by_one_must_each_fit_on_a_machine():
+    fleet = Fleet(4, 8)
+    fleet.publish("m:1")
+    fleet.silence(*fleet.catalog.machines)
+    specs = [StartSpec("m:1", gpus=gpus) for gpus in (*[5] * 6, *[3] * 5)]
+    starts = [fleet.submit(commands.CreateStarts("key", spec, 1)).starts[0] for spec in specs]
+    assert [start.spec.gpus for start in starts if start.state is State.QUEUED] == [5] * 4 + [3] * 4
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_a_start_fails_at_once_if_the_machines_are_back_with_no_room_for_it(size: int):
+    fleet = fleet_of(0)
+    fleet.upgrade_agents()
+    for name in "abc":
+        fleet.join(name)
+    fleet.silence(*"abc")
+    (start,) = fleet.submit(commands.CreateStarts("key", StartSpec("m:1", machines=size), 1)).starts
+    fleet.submit(commands.SetDuty((*"abc",), Duty.CORDONED))
+    restart(fleet, *"abc")
+    fleet.run(1)
+    assert (fleet.latest(start).state, fleet.latest(start).reason.code) == (State.FAILED, Code.NO_CAPACITY)
+    assert not fleet.catalog.starts
 
 
 def test_a_start_that_no_restarting_machine_suits_is_refused_at_once():
