@@ -12,7 +12,9 @@ from collections import OrderedDict
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
+from dataclasses import dataclass, field
 from http import HTTPStatus
+from itertools import count
 from typing import TypeVar
 
 from weightline.common.chunks import hash_chunks
@@ -27,8 +29,13 @@ from weightline.origin.vetting import MAX_RECORD_BYTES
 K = TypeVar("K")
 V = TypeVar("V")
 
-ANSWER_S = 1.0
-"""It answers after so long with the hashes that it has, so callers see progress and need no patience."""
+FIRST_ANSWER_S, ANSWER_S = 0.1, 1.0
+"""It answers after so long with the hashes that it has, so callers see progress and need no patience.
+
+The first comes sooner, since its rate decides whether a start goes on in memory.
+"""
+IN_TURN_EVERY = 4
+"""One read in so many is the one that has queued longest. The others go to the caller that asked first."""
 READERS, LOOKS_AT_ONCE, MOST_QUEUED, REMEMBERED = 4, 8, 16_384, 65_536
 ABANDONED_S = 3.0
 FETCHING_S, AHEAD_SHARE = 0.25, 0.1
@@ -41,6 +48,14 @@ _Chunk = tuple[tuple[str, str, int], int]
 """An object's key, ETag and size of chunks, and a chunk's number."""
 
 
+@dataclass(slots=True)
+class _Read:
+    first_asked_at: float
+    renewed_at: float
+    done: Future[None] = field(default_factory=Future)
+    is_begun: bool = False
+
+
 class Checker:
     """Safe across threads. It keeps nothing that a later question could be answered from."""
 
@@ -49,8 +64,9 @@ class Checker:
         self.fetched_at = -math.inf
         self._disk, self._bad_spots, self._pay = disk, bad_spots, pay
         self._readers = {False: ThreadPoolExecutor(READERS, "hash"), True: ThreadPoolExecutor(1, "hash")}
-        self._queued: dict[bool, dict[_Chunk, tuple[Future[None], float]]] = {False: {}, True: {}}
-        """By whether nobody waits: each read, and when it was last asked for."""
+        self._queued: dict[bool, dict[_Chunk, _Read]] = {False: {}, True: {}}
+        """By whether nobody waits."""
+        self._turns = {False: count(1), True: count(1)}
         self._hashed = OrderedDict[_Chunk, tuple[float, bytes]]()
         """When each chunk's last read began, and its hash."""
         self._looked = OrderedDict[str, tuple[float, Seen]]()
@@ -106,15 +122,16 @@ class Checker:
     def hash(self, call: str, may_read: Callable[[str], bool]) -> Hashed:
         if not (asked := _HASH.fullmatch(call)):
             raise Refusal(HTTPStatus.BAD_REQUEST, "the request for hashes is malformed")
-        (chunk_bytes, index, count, age_ms, is_ahead), key = map(int, asked.groups()[:5]), asked[6]
-        asked_at, until = time.monotonic() - age_ms / 1000, time.monotonic() + ANSWER_S
+        (chunk_bytes, index, most, age_ms, is_ahead), key = map(int, asked.groups()[:5]), asked[6]
+        asked_at = time.monotonic() - age_ms / 1000
+        until = time.monotonic() + min(max(FIRST_ANSWER_S, age_ms / 1000), ANSWER_S)
         try:
             if not may_read(key):
                 return Hashed(None)
             status, hashes = self._disk.open(key)[1], bytearray()
             whole, end = (
                 (key, etag_of(status), chunk_bytes),
-                min(index + count, -(-status.st_size // chunk_bytes)),
+                min(index + most, -(-status.st_size // chunk_bytes)),
             )
             while index < end and time.monotonic() < until:
                 # In a long queue each caller has one place, so that all of them see progress.
@@ -138,31 +155,45 @@ class Checker:
             read_at, found = self._hashed.get(chunk, (-math.inf, b""))
             if read_at >= asked_at:
                 return found
-            if chunk in (queued := self._queued[is_ahead]):
-                read = queued[chunk][0]
-            elif len(queued) < MOST_QUEUED:
-                read = self._readers[is_ahead].submit(self._read, chunk, is_ahead)
-            else:
-                return Future()
-            queued[chunk] = read, time.monotonic()
-            return read
+            if chunk not in (queued := self._queued[is_ahead]):
+                if len(queued) >= MOST_QUEUED:
+                    return Future()
+                queued[chunk] = _Read(asked_at, asked_at)
+                self._readers[is_ahead].submit(self._read_next, is_ahead)
+            read = queued[chunk]
+            read.first_asked_at, read.renewed_at = min(read.first_asked_at, asked_at), time.monotonic()
+            return read.done
+
+    def _read_next(self, is_ahead: bool) -> None:
+        """Side by side, all callers would end together. In order, most can evict and fetch far sooner."""
+        with self._lock:
+            queued = self._queued[is_ahead]
+            due = (chunk for chunk, read in queued.items() if not read.is_begun)
+            is_in_turn = not next(self._turns[is_ahead]) % IN_TURN_EVERY
+            chunk = next(due) if is_in_turn else min(due, key=lambda each: queued[each].first_asked_at)
+            read, failure = queued[chunk], None
+            read.is_begun = True
+        try:
+            if time.monotonic() <= read.renewed_at + ABANDONED_S:
+                self._read(chunk, is_ahead)
+        except Exception as error:  # Its callers raise it.
+            failure = error
+        with self._lock:
+            del queued[chunk]
+        if failure:
+            read.done.set_exception(failure)
+        else:
+            read.done.set_result(None)
 
     def _read(self, chunk: _Chunk, is_ahead: bool) -> None:
         (key, _, length), began_at = chunk[0], time.monotonic()
-        try:
-            with self._lock:
-                if began_at > self._queued[is_ahead][chunk][1] + ABANDONED_S:
-                    return
-            with self._bad_spots.watching(key, offset := chunk[1] * length, length):
-                data = _from_disk(self._disk.path(key), offset, length)
-            self._pay(len(data))
-            found = began_at, hash_chunks(data, length)
-            if is_ahead and began_at < self.fetched_at + FETCHING_S:
-                time.sleep(min((time.monotonic() - began_at) * (1 / AHEAD_SHARE - 1), ANSWER_S))
-            self._remember(self._hashed, chunk, found)
-        finally:
-            with self._lock:
-                del self._queued[is_ahead][chunk]
+        with self._bad_spots.watching(key, offset := chunk[1] * length, length):
+            data = _from_disk(self._disk.path(key), offset, length)
+        self._pay(len(data))
+        found = began_at, hash_chunks(data, length)
+        if is_ahead and began_at < self.fetched_at + FETCHING_S:
+            time.sleep(min((time.monotonic() - began_at) * (1 / AHEAD_SHARE - 1), ANSWER_S))
+        self._remember(self._hashed, chunk, found)
 
 
 def _from_disk(path: str, offset: int, length: int) -> memoryview:

@@ -147,6 +147,26 @@ async def test_in_a_long_queue_each_caller_has_one_place(file, disk, monkeypatch
     assert {offset // 65536 for _, offset, _ in disk.begun} == {*range(16), 16, 20, 24, 30}
 
 
+async def test_the_caller_that_asked_first_is_served_first_and_the_others_still_advance(
+    file, disk, monkeypatch
+):
+    monkeypatch.setattr(checker, "ABANDONED_S", 600)
+    turn, read = threading.Lock(), checker.Checker._read_next
+
+    def alone(own, is_ahead):
+        with turn:
+            read(own, is_ahead)
+
+    monkeypatch.setattr(checker.Checker, "_read_next", alone)
+    for index, age_s in enumerate([0, *range(100, 900, 100)]):
+        await file.reader.bucket.call(f"{HASH}65536.{index}.1.{age_s * 1000}.0/{file.key}")
+        await asyncio.to_thread(eventually, lambda: disk.begun)
+    disk.free.set()
+    await asyncio.to_thread(eventually, lambda: len(disk.begun) == 9)
+    order = [offset // 65536 for _, offset, _ in disk.begun]
+    assert order == [0, 8, 7, 1, 6, 5, 4, 2, 3]
+
+
 async def test_only_those_who_may_read_a_file_may_have_it_hashed(origin, file):
     stranger = Origin(OriginAccess(url=origin.url), token="s" * 32)
     for call in (f"{HASH}65536.0.1.0.0/{file.key}", LOOK + file.copy.sha256):

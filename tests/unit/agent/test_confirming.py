@@ -260,7 +260,7 @@ async def test_what_the_origin_hashes_by_itself_is_progress(agent):
         await asyncio.Event().wait()
 
     agent.origin.lost_among = hash_a_little
-    assert await agent.first(is_about_the_origin) == Confirming("m:1", 7)
+    assert await agent.first(is_about_the_origin) == Confirming("m:1", 7, is_hashed=True)
 
 
 async def test_the_look_is_not_made_twice(agent):

@@ -211,12 +211,14 @@ class Confirmations:
     ) -> tuple[str, ...]:
         reading, loop = hashing or threading.Event(), asyncio.get_running_loop()
         ahead = order.ahead or (order.is_shared and self._would_download)
+        hashed = self._origin.hashed_bytes
 
         def report() -> None:
             # A look at thousands of files is progress too.
             count = self._checked_bytes() - before
             if not (looking.done() or looking.cancelling()) and (count or reading.is_set()):
-                self._emit(Confirming(order.version, count, self._origin.ranges_proved(files)))
+                ranges, is_hashed = self._origin.ranges_proved(files), self._origin.hashed_bytes > hashed
+                self._emit(Confirming(order.version, count, ranges, is_hashed=is_hashed))
 
         def on_reading() -> None:
             if hashing and self._would_download:

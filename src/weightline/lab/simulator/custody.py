@@ -193,7 +193,7 @@ class Proofs:
                 self._network.settle(flow)
             if (now := self._clock.now) >= flow.began_at + _FIRST_NEWS_S:
                 hashed_bytes = self._hash_rates[flow.version] * (now - flow.began_at)
-                self._tell(Confirming(flow.version, int(flow.done or hashed_bytes)))
+                self._tell(Confirming(flow.version, int(flow.done or hashed_bytes), is_hashed=not flow.size))
 
     def _done(self, order: ConfirmElsewhere, manifest: Manifest, is_needed: bool, flow: Flow) -> None:
         version = order.version

@@ -293,6 +293,8 @@ class Confirming(Data):
     """How many have been read right at the origin. A later try does not repeat them."""
     awaits_controller: bool = False
     """The origin has not been asked yet."""
+    is_hashed: bool = False
+    """The own origin hashes it, in one queue with all other versions."""
 
 
 class LookedElsewhere(Data):

@@ -154,7 +154,7 @@ class Evictor:
         )
         if purged.leftovers or purged.copies:
             staying = self._usage.with_sources(
-                self._last_copies.unconfirmed(self._usage.at_stake(purged), "a purge", now)
+                self._last_copies.unconfirmed(self._usage.at_stake(purged), "a purge", now, gives_way=True)
             )
             self.evict(purged.where(lambda version: version not in staying), needs)
 

@@ -99,6 +99,9 @@ class _Check:
         return isinstance(self.news, Confirming) and now >= self.asked_at + OVERDUE_S
 
     def crawls(self, total_bytes: int, now: float) -> bool:
+        """Not in a queue, at whose end any other victim would begin."""
+        if isinstance(self.news, Confirming) and self.news.is_hashed:
+            return False
         after_s, bytes_per_s, longest_s = CRAWL
         read_bytes, took_s = (
             self.news.read_bytes if isinstance(self.news, Confirming) else 0,

@@ -572,7 +572,8 @@ class AgentState:
         if copy is None or not (copy.early and copy.staged):
             return False
         needed = copy.manifest.bytes + self.holdings.early_bytes(version, copy.manifest.bytes)
-        return needed <= min(self.memory.capacity_bytes, copy.spare_memory_bytes)
+        budget_bytes = self.memory.capacity_bytes - self.store.usage.memory_bytes
+        return needed <= min(budget_bytes, copy.spare_memory_bytes)
 
     def _with_manifests(self, pins: Iterable[Pin]) -> list[Pin]:
         return [pin for pin in pins if all(version in self._manifests for version in pin.versions)]

@@ -225,7 +225,7 @@ class Store:
 
     def progressed(self, tick: Tick, now: float) -> None:
         self.health.hear(tick, now)
-        rates = (work.bytes_per_s for work in tick.fetches.values())
+        rates = (w.bytes_per_s for w in tick.fetches.values() if w.detail and not is_delta(w.version))
         self.fetch_bytes_per_s = max([self.fetch_bytes_per_s, *rates])
         self._stages.progressed(tick, now)
 
@@ -616,7 +616,8 @@ class Store:
     ) -> bool:
         """Whether any may not go yet. None goes while the origin could still refuse another."""
         doubtful, freed, name = self.usage.at_stake(eviction), Room(), attempts[0].manifest.version
-        gives_way = self.usage.is_write_behind(name)
+        is_guess = name in needs.wants.guessed and name not in needs.awaited
+        gives_way = is_guess or self.usage.is_write_behind(name)
         if not (unconfirmed := self.last_copies.unconfirmed(doubtful, name, now, gives_way=gives_way)):
             return False
         if not self.last_copies.may_be_refused(doubtful, name, now):

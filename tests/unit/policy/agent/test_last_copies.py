@@ -370,6 +370,13 @@ def test_another_last_copy_is_asked_about_beside_a_read_that_crawls(scene, asked
     assert asked == ["old:1", *others]
 
 
+def test_none_is_asked_about_beside_one_that_waits_in_the_own_origins_queue(scene, asked):
+    scene.queue(WANTED)
+    scene.agent.tell(events.Confirming("old:1", 50_000, is_hashed=True))
+    pass_time(scene, 10)
+    assert asked == ["old:1"]
+
+
 def test_a_marked_copy_stays_if_the_read_of_the_other_victim_finds_rot(scene):
     scene.custody = CustodyOrders(evictable=("newer:1",))
     scene.queue(manifest_of("huge:1", huge=900 * MB))
