@@ -54,7 +54,7 @@ def samples(state: AgentState, transfers: Transfers, connected: bool) -> Iterato
     yield "rebuilt_bytes_total", "Made from a base and deltas, and found right", context.rebuilt_bytes
     yield "unrebuilt_bytes_total", "What a rebuild got wrong, and left to a fetch", context.unrebuilt_bytes
     yield "written_bytes_total", "Of copies and deltas, written to the disk", state.store.written_bytes
-    yield "in_memory_bytes", "Of the releases that live in memory alone", state.store.usage.memory_bytes
+    yield "in_memory_bytes", "Of the copies in `memory_dir`", state.store.usage.memory_bytes
     yield "evictions_total", "Copies given up for space", state.store.evictor.count
     yield "damaged_files_total", "Files that no longer matched their checksum", state.store.damaged_files
     yield "reread_bytes_total", "Hashed again after the fetch", state.verifier.read_bytes

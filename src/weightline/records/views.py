@@ -480,7 +480,7 @@ class CopyView(View):
     pins: tuple[str, ...]
     """The `placed`, `running` and `stopping` starts that use it."""
     synced: bool = True
-    """False for a pinned copy that is verified, but would not yet survive a loss of power."""
+    """False for a copy that is verified, but would not yet survive a loss of power."""
     kept: bool = False
     """Whether it stays because of `warm` with `keep`."""
     custody: bool = False
@@ -490,7 +490,7 @@ class CopyView(View):
     part: int | None = None
     """The rank, if the copy is not whole."""
     in_memory: bool = False
-    """The disk has only its base and deltas."""
+    """Its files are in a tmpfs: it is a version in memory, or its room on the disk was not ready."""
     site: ItsSite = UNSET
 
 

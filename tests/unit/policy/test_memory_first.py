@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from tests.support.agent.fake_agent import manifest_of
 from tests.support.agent.fake_disk import Weights
 from tests.support.policy.custody import MB, Cluster
-from tests.support.policy.rebuilding import Releases, weights_of
+from tests.support.policy.rebuilding import Releases, release, weights_of
 from weightline.policy.agent import actions, events
-from weightline.policy.agent.layout import copy_path
+from weightline.policy.agent.layout import DiskBudget, copy_path
 from weightline.records import commands
 from weightline.records.guidance import Guidance
 from weightline.records.levels import MEMORY_FIRST_LEVEL
@@ -193,6 +193,7 @@ def test_it_waits_as_before_where_memory_will_not_do(why):
     (start,) = cluster.submit(commands.CreateStarts("key", spec, 1)).starts
     cluster.run(3)
     assert cluster.latest(start.name).state is State.QUEUED and not disk.memory
+    assert node.agent.head_starts
     del cluster.answer
     cluster.run(1)
     assert cluster.latest(start.name).state is State.RUNNING and is_on_disk(cluster)
@@ -254,6 +255,25 @@ def test_a_rebuild_whose_orders_overtake_its_guidance_takes_only_its_delta(memor
     cluster.run(9.5)
     assert (cluster.latest(start).state is State.RUNNING) == bool(memory_bytes)
     assert "hot:1~d" in cluster.deltas_on("m0")
+    del cluster.answer
+    cluster.run(2)
+    assert cluster.latest(start).state is State.RUNNING and not cluster.downloaded("m0") & weights_of(1)
+
+
+def test_a_rebuild_whose_delta_waits_for_room_too_is_not_fetched_whole_meanwhile():
+    store_bytes = DiskBudget.of_cap(520 * MB).store_bytes
+    cold = manifest_of("cold:1", cold=store_bytes - release(0).bytes - 200_000)
+    cluster = Releases(1, cold, cap_bytes=520 * MB)
+    cluster.memory_bytes = 1000 * MB
+    cluster.restart("m0")
+    cluster.run(1)
+    cluster.answer = lambda _: False
+    cluster.cache("cold:1", "m0")
+    cluster.start("hot:0", "m0")
+    cluster.run(1)
+    start = cluster.start("hot:1", "m0")
+    cluster.run(9.5)
+    assert not cluster.deltas_on("m0")
     del cluster.answer
     cluster.run(2)
     assert cluster.latest(start).state is State.RUNNING and not cluster.downloaded("m0") & weights_of(1)

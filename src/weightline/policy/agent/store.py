@@ -431,7 +431,9 @@ class Store:
         self.withdraw(copy, event.reason.message)
         self._distrust(unsaved, event.reason.message)
         if copy.in_memory and event.reason.code in (Code.NO_DISK_SPACE, Code.DISK_ERROR):
-            memory, attempt.failed_in_memory = self.in_memory, attempt.failed_in_memory or copy.awaits_disk
+            memory = self.in_memory
+            if copy.awaits_disk:
+                attempt.failed_in_memory, attempt.had_head_start = True, False
             (memory.refused if copy.version in memory.crowded else memory.crowded).add(copy.version)
         elif event.reason.code is Code.NO_DISK_SPACE:
             lack = needed.minus(event.available or needed)
@@ -639,6 +641,10 @@ class Store:
         if not self.leases.allow_memory_first or any(each.lack or each.failed_in_memory for each in attempts):
             return False
         if any(is_delta(each.version) or each.version in needs.disk_only for each in manifests):
+            return False
+        # Once it has room, a copy gives up on deltas that stand still, and is fetched whole.
+        deltas = (name for m in manifests if (each := needs.rebuilds.get(m.version)) for name in each.deltas)
+        if any(name not in usage.copies and name not in self._setbacks for name in deltas):
             return False
         hidden_s = usage.free_bytes / (self.fetch_bytes_per_s or inf) if has_head_start else 0.0
         is_slow = self.last_copies.expected_s(usage.at_stake(eviction), now) > hidden_s + BEARABLE_S
