@@ -10,7 +10,7 @@ from tests.support.agent.fake_disk import Weights
 from tests.support.policy.custody import MB, Cluster
 from tests.support.policy.rebuilding import Releases, release, weights_of
 from weightline.policy.agent import actions, events
-from weightline.policy.agent.layout import DiskBudget, copy_path
+from weightline.policy.agent.layout import DiskBudget, backing_of, copy_path
 from weightline.records import commands
 from weightline.records.guidance import Guidance
 from weightline.records.levels import MEMORY_FIRST_LEVEL
@@ -133,6 +133,41 @@ def test_a_fault_costs_it_only_before_it_is_written(fault, is_written):
     cluster.run(2)
     assert is_on_disk(cluster) == (is_written or fault == "crash") and not agent.disk.memory
     assert agent.fetched.count("new") == 1
+
+
+def rot_on_disk(cluster: Cluster) -> None:
+    file = cluster.nodes["m0"].agent.disk.find(f"{copy_path(backing_of('new:1'))}/w/new")
+    file.content = file.synced = Weights(500 * MB, None)
+
+
+def test_a_custodian_vouches_for_its_disk_and_not_for_its_memory():
+    cluster, _ = serving(2)
+    del cluster.answer
+    cluster.cache("new:1", "m1")
+    cluster.run(5)
+    assert cluster.custodians("new:1") == ["m0", "m1"]
+    rot_on_disk(cluster)
+    cluster.answer, agent = lambda _: False, cluster.nodes["m0"].agent
+    cluster.start("next:1", "m1")
+    cluster.run(5)
+    files = agent.disk.files(copy_path(backing_of("new:1")))
+    assert files["w/new"].content == Weights(500 * MB, "new") and agent.state.store.damaged_files == 1
+
+
+def test_a_verify_that_the_move_overtakes_still_reads_the_disk():
+    cluster, start = serving()
+    del cluster.answer
+    cluster.run(1)
+    rot_on_disk(cluster)
+    agent = cluster.nodes["m0"].agent
+    agent.tell(events.VerifyAsked(7, "new:1"))
+    while not agent.state.verifier._verifications[0].checked:
+        cluster.work("m0")
+    agent.read_chores = list
+    stop(cluster, start)
+    del agent.read_chores
+    cluster.run(1)
+    assert [(each.question, each.damaged) for each in agent.answers] == [(7, ("new:1",))]
 
 
 @pytest.mark.parametrize("is_wanted", [True, False])

@@ -6,6 +6,7 @@ from math import inf
 from weightline.policy.agent.actions import ActionQueue, CancelInspection, Inspect
 from weightline.policy.agent.disk_usage import Copy, HeldFile
 from weightline.policy.agent.events import Inspected, InspectionFailed
+from weightline.policy.agent.layout import backed_by, backing_of
 from weightline.policy.agent.store import Condition, Store
 from weightline.policy.agent.verifier import Verifier
 from weightline.policy.footprint import SMALL_FILE_BYTES
@@ -34,6 +35,10 @@ class _Job:
     advanced_at: float
     read: Read | None = None
     done_bytes: int = 0
+
+    @property
+    def version(self) -> str:
+        return backed_by(self.copy.version)
 
     @property
     def is_urgent(self) -> bool:
@@ -80,7 +85,7 @@ class Custodian:
         self.read = {v: number for v, number in self.read.items() if v in asked and asked[v].number == number}
         self._due = {version: read for version, read in asked.items() if version not in self.read}
         for version, read in list(self._due.items()):
-            copy = self._store.listed(version)
+            copy = self._lasting(version)
             if copy and not _unread(copy, read, now) and _is_saved_version(copy, read):
                 self.read[version] = self._due.pop(version).number
 
@@ -98,8 +103,8 @@ class Custodian:
             job = self._reading.pop(event.job)
         elif self._looking:
             job, self._looking = self._looking, None
-        copy, version = job.copy, job.copy.version
-        if self._store.listed(version) is not copy:
+        copy, version = job.copy, job.version
+        if not self._is_listed(job):
             return
         if isinstance(event, InspectionFailed):
             self._distrust(copy, now)
@@ -110,7 +115,7 @@ class Custodian:
             self._verifier.read_bytes += event.read_bytes
             if not _looks_unchanged(job, event):
                 self._distrust(copy, now)
-                self._verifier.look_for(version, now)
+                self._verifier.look_for(copy.version, now)
             elif event.shadowed:
                 self._doubt(version, now, UNFIT_S)
             else:
@@ -121,9 +126,10 @@ class Custodian:
     def advance(self, now: float) -> None:
         for version in [v for v, until in self.doubted.items() if now >= until or not self._store.listed(v)]:
             del self.doubted[version]
-            self._verifier.look_for(version, now)
+            if copy := self._lasting(version):
+                self._verifier.look_for(copy.version, now)
         for job in list(self._reading.values()):
-            is_wanted = self._due.get(job.copy.version) == job.read and self._is_listed(job)
+            is_wanted = self._due.get(job.version) == job.read and self._is_listed(job)
             gives_way = not job.is_urgent and any(read.urgent for read in self._due.values())
             if gives_way or not is_wanted:
                 self._actions_due.add(CancelInspection(job.number))
@@ -133,16 +139,16 @@ class Custodian:
         if self._looking is None and now >= self._look_at and (held := self._orders.held):
             self._looks += 1
             self._look_at = now + LOOK_EVERY_S
-            if copy := self._store.listed(held[self._looks % len(held)]):
+            if copy := self._lasting(held[self._looks % len(held)]):
                 self._look_at += LOOK_PAUSE_S_A_FILE * len(copy.files)
                 small = [file for file in copy.files.values() if 0 < file.entry.bytes <= SMALL_FILE_BYTES]
                 self._looking = self._inspect(copy, small[:1], None, now)
 
     def _read_next(self, now: float) -> None:
         most, most_bytes = SIDE_BY_SIDE
-        sizes = {job.copy.version: job.copy.manifest.bytes for job in self._reading.values()}
+        sizes = {job.version: job.copy.manifest.bytes for job in self._reading.values()}
         for version, read in sorted(self._due.items(), key=lambda each: (not each[1].urgent, each[1].number)):
-            if (copy := self._store.listed(version)) is None or version in self.doubted or version in sizes:
+            if (copy := self._lasting(version)) is None or version in self.doubted or version in sizes:
                 continue
             fits = len(sizes) < most and sum(sizes.values()) + copy.manifest.bytes <= most_bytes
             if sizes and not (read.urgent and fits):
@@ -159,12 +165,18 @@ class Custodian:
         self._actions_due.add(Inspect(number, {copy.folder: copy.manifest}, entries, {}, True, gently))
         return _Job(number, copy, files, now, read)
 
+    def _lasting(self, version: str) -> Copy | None:
+        """Others rely on what would outlast a reboot, so a backing is read in place of its copy in memory."""
+        copy = self._store.listed(version)
+        backing = self._store.listed(backing_of(version)) if copy and copy.in_memory else None
+        return backing or copy
+
     def _is_listed(self, job: _Job) -> bool:
-        return self._store.listed(job.copy.version) is job.copy
+        return self._lasting(job.version) is job.copy
 
     def _distrust(self, copy: Copy, now: float) -> None:
         """The leader will ask for another read, for which no earlier one may count."""
-        self._doubt(copy.version, now)
+        self._doubt(backed_by(copy.version), now)
         self._verifier.checks.drop({*copy.files.values()})
         for file in copy.files.values():
             file.forget_disk()

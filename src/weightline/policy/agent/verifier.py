@@ -89,6 +89,11 @@ class _Verification:
     damaged: list[str] = field(default_factory=list)
     shadowed: list[str] = field(default_factory=list)
 
+    def read_again(self, version: str) -> None:
+        """What was read of it was in memory, and it is now the files of its backing."""
+        self.checked = [each for each in self.checked if each != version]
+        self.pending += [version] * (version not in self.pending)
+
     @property
     def problem(self) -> Reason | None:
         message = (
@@ -315,6 +320,8 @@ class Verifier:
                 copy = self._store.usage.copies.get(version)
                 if copy is None or not (copy.committed or copy.is_moving):
                     verification.pending.remove(version)
+                    if (heir := self._store.usage.copies.get(layout.backed_by(version))) and heir.is_moving:
+                        verification.read_again(heir.version)
                 elif copy.stage is Stage.WITHDRAWN:
                     self._settle(verification, version, damaged=True)
 
