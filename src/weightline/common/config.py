@@ -199,7 +199,7 @@ class AgentConfig(Config, kw_only=True):
     memory_bytes: Annotated[int, Meta(ge=0, extra={"kind": "size"})] | None = None
     """The most of the page cache that is counted on for verified copies. Default: half the memory."""
     memory_dir: FilePath = MEMORY_DIR
-    """A tmpfs for versions in memory, and for copies whose room is not ready. They count towards `memory_bytes`."""
+    """A tmpfs for versions in memory, and copies that await their room. They count towards `memory_bytes`."""
     hide: tuple[FilePath, ...] = ()
     """More files and folders that no server may read, even inside a folder that it sees."""
     runtimes_file: FilePath | None = None
