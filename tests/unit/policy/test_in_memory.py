@@ -10,7 +10,7 @@ from tests.support.policy.custody import MB
 from tests.support.policy.rebuilding import Releases, delta_between, release, weights_of
 from weightline.policy.agent import actions, events
 from weightline.policy.agent.in_memory import IDLE_S, MOST_DELTAS
-from weightline.policy.agent.layout import DiskBudget
+from weightline.policy.agent.layout import DiskBudget, copy_path
 from weightline.records import commands
 from weightline.records.deadlines import Deadline
 from weightline.records.machines import Duty
@@ -468,3 +468,24 @@ def test_a_purge_removes_what_a_crash_has_left_of_a_delta_or_a_backing(folder):
     purge(cluster, 1)
     cluster.run(2)
     assert f"staging/{folder}/head" not in disk.files()
+
+
+@pytest.mark.parametrize("has_rotted", [False, True])
+def test_a_copy_goes_on_a_custodians_word_only_once_that_has_read_the_base_of_its_release(has_rotted):
+    cluster = Releases(2, *COLD, cap_bytes=300 * MB, memory_bytes=2 * SIZE)
+    cluster.cache("hot:1", "m1")
+    for version in ("hot:0", "hot:1"):
+        cluster.cache(version, "m0")
+    cluster.run(5)
+    assert cluster.custodians("hot:1") == ["m0", "m1"] and not cluster.state.inventories["m1"].in_memory
+    if has_rotted:
+        file = cluster.nodes["m0"].agent.disk.find(f"{copy_path('hot:0')}/w/a")
+        file.content = file.synced = Weights(len(file.content), None)
+        cluster.lost.add("a0")
+    cluster.answer = lambda _: False
+    cluster.memory_bytes = MB
+    cluster.restart("m1")
+    cluster.run(1)
+    cluster.start("cold:0", "m1")
+    cluster.run(15)
+    assert ("hot:1" in cluster.nodes["m1"].held) == has_rotted

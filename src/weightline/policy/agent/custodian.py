@@ -1,12 +1,13 @@
 """A custodian's duties: reading its copies when the leader asks, and showing that its disk answers."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from math import inf
 
 from weightline.policy.agent.actions import ActionQueue, CancelInspection, Inspect
 from weightline.policy.agent.disk_usage import Copy, HeldFile
 from weightline.policy.agent.events import Inspected, InspectionFailed
-from weightline.policy.agent.layout import backed_by, backing_of
+from weightline.policy.agent.layout import backing_of
 from weightline.policy.agent.store import Condition, Store
 from weightline.policy.agent.verifier import Verifier
 from weightline.policy.footprint import SMALL_FILE_BYTES
@@ -30,15 +31,13 @@ UNFIT_S = 1800.0
 @dataclass(slots=True)
 class _Job:
     number: int
+    version: str
     copy: Copy
+    """The version's own, or one that would make it again after a reboot."""
     files: list[HeldFile]
     advanced_at: float
     read: Read | None = None
     done_bytes: int = 0
-
-    @property
-    def version(self) -> str:
-        return backed_by(self.copy.version)
 
     @property
     def is_urgent(self) -> bool:
@@ -59,6 +58,8 @@ class Custodian:
         self._actions_due = actions_due
         self._orders = CustodyOrders()
         self._due: dict[str, Read] = {}
+        self._sound_sources: dict[tuple[str, int], set[Copy]] = {}
+        """By version and number, for the reads that are due."""
         self._reading: dict[int, _Job] = {}
         self._looking: _Job | None = None
         self._looks = 0
@@ -84,6 +85,11 @@ class Custodian:
         asked = orders.reads
         self.read = {v: number for v, number in self.read.items() if v in asked and asked[v].number == number}
         self._due = {version: read for version, read in asked.items() if version not in self.read}
+        self._sound_sources = {
+            key: self._sound_sources[key]
+            for version, read in self._due.items()
+            if (key := (version, read.number)) in self._sound_sources
+        }
         for version, read in list(self._due.items()):
             copy = self._lasting(version)
             if copy and not _unread(copy, read, now) and _is_saved_version(copy, read):
@@ -107,17 +113,19 @@ class Custodian:
         if not self._is_listed(job):
             return
         if isinstance(event, InspectionFailed):
-            self._distrust(copy, now)
+            self._distrust(job, now)
         elif job.read is None:
             if not _looks_unchanged(job, event):
-                self._distrust(copy, now)
+                self._distrust(job, now)
         else:
             self._verifier.read_bytes += event.read_bytes
             if not _looks_unchanged(job, event):
-                self._distrust(copy, now)
+                self._distrust(job, now)
                 self._verifier.look_for(copy.version, now)
             elif event.shadowed:
                 self._doubt(version, now, UNFIT_S)
+            elif copy is not self._lasting(version):
+                self._sound_sources.setdefault((version, job.read.number), set()).add(copy)
             else:
                 self.read[version] = self._due.pop(version).number
                 if len(job.files) == len(copy.files):
@@ -139,10 +147,10 @@ class Custodian:
         if self._looking is None and now >= self._look_at and (held := self._orders.held):
             self._looks += 1
             self._look_at = now + LOOK_EVERY_S
-            if copy := self._lasting(held[self._looks % len(held)]):
+            if copy := self._lasting(version := held[self._looks % len(held)]):
                 self._look_at += LOOK_PAUSE_S_A_FILE * len(copy.files)
                 small = [file for file in copy.files.values() if 0 < file.entry.bytes <= SMALL_FILE_BYTES]
-                self._looking = self._inspect(copy, small[:1], None, now)
+                self._looking = self._inspect(version, copy, small[:1], None, now)
 
     def _read_next(self, now: float) -> None:
         most, most_bytes = SIDE_BY_SIDE
@@ -154,16 +162,20 @@ class Custodian:
             if sizes and not (read.urgent and fits):
                 return
             if _is_saved_version(copy, read):
-                job = self._inspect(copy, _unread(copy, read, now), read, now)
+                sound = self._sound_sources.get((version, read.number), ())
+                copy = next((each for each in self._sources(version, read) if each not in sound), copy)
+                job = self._inspect(version, copy, _unread(copy, read, now), read, now)
                 self._reading[job.number], sizes[version] = job, copy.manifest.bytes
             else:
                 self._doubt(version, now, UNFIT_S)
 
-    def _inspect(self, copy: Copy, files: list[HeldFile], read: Read | None, now: float) -> _Job:
+    def _inspect(
+        self, version: str, copy: Copy, files: list[HeldFile], read: Read | None, now: float
+    ) -> _Job:
         number, gently = self._actions_due.new_job(), read is not None and not read.urgent
         entries = {f"{copy.folder}/{file.holders[copy]}": file.entry for file in files}
         self._actions_due.add(Inspect(number, {copy.folder: copy.manifest}, entries, {}, True, gently))
-        return _Job(number, copy, files, now, read)
+        return _Job(number, version, copy, files, now, read)
 
     def _lasting(self, version: str) -> Copy | None:
         """Others rely on what would outlast a reboot, so a backing is read in place of its copy in memory."""
@@ -171,14 +183,20 @@ class Custodian:
         backing = self._store.listed(backing_of(version)) if copy and copy.in_memory else None
         return backing or copy
 
-    def _is_listed(self, job: _Job) -> bool:
-        return self._lasting(job.version) is job.copy
+    def _sources(self, version: str, read: Read | None) -> Collection[Copy]:
+        """Another copy goes on the word of a fresh read, so that covers the base and deltas of a release."""
+        is_bare = read and read.fresh and (copy := self._lasting(version)) and copy.in_memory
+        return self._store.usage.made_from.get(version, ()) if is_bare else ()
 
-    def _distrust(self, copy: Copy, now: float) -> None:
+    def _is_listed(self, job: _Job) -> bool:
+        is_source = job.copy in self._sources(job.version, job.read) and self._store.usage.is_listed(job.copy)
+        return is_source or self._lasting(job.version) is job.copy
+
+    def _distrust(self, job: _Job, now: float) -> None:
         """The leader will ask for another read, for which no earlier one may count."""
-        self._doubt(backed_by(copy.version), now)
-        self._verifier.checks.drop({*copy.files.values()})
-        for file in copy.files.values():
+        self._doubt(job.version, now)
+        self._verifier.checks.drop({*job.copy.files.values()})
+        for file in job.copy.files.values():
             file.forget_disk()
 
     def _doubt(self, version: str, now: float, for_s: float = DOUBT_S) -> None:
