@@ -24,8 +24,6 @@ For a start that must still wait, the own origin serves the oldest question firs
 the last start still takes H and one fetch, which is the bound: each of those bytes must be read before its machine has room. The mean falls from H towards 0.57 H.
 A machine asks about four victims at a time, so one with more goes round the queue again.
 
-FIGURES
-
 ## What failed
 
 - **Taking memory whenever a check had to read**, with no head start. It was 0.15 s quicker in a burst. But in mixed traffic on small disks, with an origin that hashes eight times as fast as a link, it took memory
