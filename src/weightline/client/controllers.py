@@ -25,7 +25,7 @@ from weightline.net.pki.identity import KEY_EXCHANGE
 from weightline.records.anywhere import RECALLING_SHARES, SITE_UNREACHABLE
 from weightline.records.keys import OUT_OF_TIME
 from weightline.records.reasons import OUTCOME_UNKNOWN, PASSING, Code, WeightlineError
-from weightline.records.views import LATE_HEADER, RETRY_HEADER, Failure
+from weightline.records.views import LATE_HEADER, LEADING_HEADER, RETRY_HEADER, Failure
 
 HEDGE_S = 0.7
 """When a call is also sent to the next controller.
@@ -93,7 +93,7 @@ class Attempt:
         self.retry_after_s = 0.0
         self.delay_s = 0.0
         """From the request to the beginning of its answer."""
-        self.sent = False
+        self.sent = self.is_leading = False
         self.beat_at = -math.inf
         """When its controller last showed that it is still at work on a long call."""
         self._looked_up_at: float | None = self.began if self.connection.sock else None
@@ -158,6 +158,7 @@ class Attempt:
         )
         self.response = response = self.connection.getresponse()
         self.delay_s = time.monotonic() - asked_at
+        self.is_leading = bool(response.getheader(LEADING_HEADER))
         if response.status == 200 and call.stream:
             return
         parts = []
@@ -190,6 +191,7 @@ class Controllers:
         self._all = [Controller(url, tls if each else None) for url, each in zip(urls, secure, strict=True)]
         self._preferred = random.randrange(len(urls))
         self._last_delay_s = 0.0
+        self._spared: Controller | None = None
         self.has_answered = False
 
     def close(self) -> None:
@@ -217,11 +219,20 @@ class Controllers:
             # With a time limit that is shorter than a hedge, no other controller has been asked.
             self.avoid(order[0])
             raise
-        self._preferred, self._last_delay_s = self._all.index(answer.controller), answer.delay_s
-        self.has_answered = True
+        self._last_delay_s, self.has_answered = answer.delay_s, True
+        if answer.controller is order[0] and answer.is_leading:
+            self._spare(answer.controller)
+        else:
+            self._preferred = self._all.index(answer.controller)
         if answer.error:
             raise answer.error
         return answer
+
+    def _spare(self, leader: Controller) -> None:
+        """Only once for each leader, since it may be the one controller that this client can reach."""
+        others = [n for n, each in enumerate(self._all) if each is not leader and not each.slowness_s]
+        if others and leader is not self._spared:
+            self._spared, self._preferred = leader, random.choice(others)
 
 
 class _Race:

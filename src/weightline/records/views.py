@@ -503,6 +503,8 @@ class VerifyBody(Body):
 
 LATE_HEADER = "Weightline-Late"
 """In a call, it lets a long reply begin early. In a reply, it says that the body has the real status."""
+LEADING_HEADER = "Weightline-Leading"
+"""In a reply: this controller leads a large fleet, so later calls are better sent to another."""
 RETRY_HEADER = "Weightline-Retry"
 """On a write: the whole milliseconds since an earlier try of it was sent, whose outcome is unknown."""
 PUBLISHING_HEADER = "Weightline-Publishing"

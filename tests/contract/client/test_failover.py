@@ -11,6 +11,7 @@ import pytest
 from weightline.client import Client, ClusterFile, Code, WeightlineError
 from weightline.client.controllers import Call
 from weightline.client.controllers import Controllers as ClientControllers
+from weightline.records.views import LEADING_HEADER
 
 EMPTY = 200, {"items": [], "next": None}
 
@@ -33,6 +34,7 @@ class Controllers:
         self.connections: list[int] = []
         self.paths: list[str] = []
         self.done = threading.Event()
+        self.leader = 0
         outer = self
 
         class Handler(BaseHTTPRequestHandler):
@@ -59,6 +61,8 @@ class Controllers:
                 self.send_response(status)
                 self.send_header("Content-Type", "text/html" if content is encoded else "application/json")
                 self.send_header("Content-Length", str(len(encoded)))
+                if self.server.server_port == outer.leader:
+                    self.send_header(LEADING_HEADER, "true")
                 self.end_headers()
                 self.wfile.write(encoded)
 
@@ -98,6 +102,22 @@ def test_a_call_moves_on_with_the_same_key_and_stays_with_the_controller_that_an
     port, key, body = controllers.requests[len(ports)]
     assert port == ports[-1]
     assert (key != keys[0], body != bodies[0]) == (True, True)
+
+
+@pytest.mark.parametrize("others_answer", [True, False])
+def test_a_client_leaves_the_leader_of_a_large_fleet_unless_no_other_answers(controllers, others_answer):
+    controllers.replies = [EMPTY]
+    with Client(controllers.urls, "token", timeout_s=60) as client:
+        client.start("m:1")
+        leader = controllers.leader = controllers.requests[-1][0]
+        if not others_answer:
+            controllers.own = {port: "drop" for port in controllers.ports if port != leader}
+        for _ in range(2):
+            client.start("m:1")
+        controllers.requests.clear()
+        for _ in range(3):
+            client.start("m:1")
+    assert (controllers.requests[0][0] == leader) != others_answer
 
 
 @pytest.mark.parametrize("path", ["/weightline", "/weightline/"])

@@ -62,11 +62,12 @@ from weightline.net.accept_queue import AcceptQueue, unread_s
 from weightline.net.channel import split_address
 from weightline.net.listening import BACKLOG, listening_socket, listening_sockets
 from weightline.net.pki.identity import Credentials
+from weightline.policy.balance import spares_leader
 from weightline.records.limits import MAX_REQUEST_BYTES
 from weightline.records.names import shown
 from weightline.records.reasons import Code, Reason, WeightlineError
 from weightline.records.teams import Principal
-from weightline.records.views import LATE_HEADER
+from weightline.records.views import LATE_HEADER, LEADING_HEADER
 
 log = logging.getLogger(__name__)
 
@@ -212,7 +213,14 @@ class _Front:
             self._route_of[app.router.add_route(route.method, route.pattern, self._answer)] = route
         app.add_routes(others)
         app.on_response_prepare.append(partial(cors.add_headers, self._api.core))
+        app.on_response_prepare.append(self._say_if_leading)
         return app
+
+    async def _say_if_leading(self, request: web.Request, response: web.StreamResponse) -> None:
+        core = self._api.core
+        is_spared = spares_leader(len(core.catalog.state.machines), len(core.catalog.members))
+        if is_spared and core.leader() == core.config.name:
+            response.headers[LEADING_HEADER] = "true"
 
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
