@@ -588,7 +588,11 @@ def _supersedes(inventory: Inventory, saved: Inventory | None) -> bool:
     """
     if saved is None or inventory.incarnation != saved.incarnation:
         return saved is None or inventory.incarnation > saved.incarnation
+    if inventory.sequence <= saved.sequence:
+        return False
+    if inventory.versions != saved.versions:
+        return True
     if inventory.coming is not None and saved.coming is not None:
         until = {"ordered_until": saved.ordered_until, "advised_until": saved.advised_until}
         inventory = replace(inventory, coming=saved.coming, **until)
-    return inventory.sequence > saved.sequence and replace(inventory, sequence=saved.sequence) != saved
+    return replace(inventory, sequence=saved.sequence) != saved

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import reduce
+from itertools import filterfalse
 from operator import and_, or_
 from typing import Literal
 
@@ -213,13 +214,12 @@ class Fleet:
                 self.with_standbys ^= host.bit
 
     def set_warm(self, host: MachineEntry, versions: list[VersionState]) -> None:
-        before, host.warm = host.warm, dict.fromkeys(versions, 0)
-        for version in before.keys() ^ host.warm.keys():
-            version.warm ^= host.bit
-        for version in [version for version in before if version not in host.warm]:
-            version.slots -= before.pop(version)
-            self.thinned[version] = None
-        host.warm |= before
+        wanted = dict.fromkeys(versions)
+        for version in list(filterfalse(host.warm.__contains__, wanted)):
+            self.set_one_warm(host, version, True)
+        if len(host.warm) > len(wanted):
+            for version in list(filterfalse(wanted.__contains__, host.warm)):
+                self.set_one_warm(host, version, False)
         self._uncounted[host] = None
         self.count_slots()
 
