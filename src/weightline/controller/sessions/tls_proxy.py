@@ -30,7 +30,8 @@ ECHO = -2
 HEARTBEAT = frame(Heartbeat())
 HEARTBEAT_WAIT_S = 0.02
 """Heartbeats are batched for this long, so that thousands a second wake the controller only a few times."""
-BATCH_BYTES = 256 * 1024
+BATCH_BYTES = 32 * 1024
+"""Well within the socket's buffer, so that a commit's orders leave while the rest of it is being applied."""
 _decoder = msgpack.Decoder(list[Event])
 
 
