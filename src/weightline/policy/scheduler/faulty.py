@@ -79,7 +79,8 @@ class FaultyMachines:
         self._rejections: dict[str, dict[str, Code]] = {}
         """By queued start: the machines that have turned it away, and what each answered."""
         cache.end_listeners.append(self._ended)
-        self._latest: tuple[StartSpec, _Record] | None = None
+        self._latest: dict[str, tuple[StartSpec, Release]] = {}
+        """By version, since working out a release takes longer than all else that a start costs here."""
         cache.listen(Start, self._start_changed)
         cache.listen(Machine, self._machine_changed)
 
@@ -266,11 +267,12 @@ class FaultyMachines:
         return runs or witness is None or witness.dead
 
     def _record(self, spec: StartSpec) -> _Record:
-        if self._latest and self._latest[0] == spec:
-            return self._latest[1]
-        release = _release(spec)
-        record = self._releases.pop(release) if release in self._releases else _Record()
-        self._releases[release], self._latest = record, (spec, record)
+        known, release = self._latest.get(spec.version, (None, ""))
+        if known != spec:
+            if len(self._latest) >= MAX_RELEASES:
+                self._latest.clear()
+            self._latest[spec.version] = spec, (release := _release(spec))
+        record = self._releases[release] = self._releases.pop(release, None) or _Record()
         if len(self._releases) > MAX_RELEASES:
             del self._releases[next(iter(self._releases))]
         return record

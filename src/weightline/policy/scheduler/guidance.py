@@ -150,6 +150,8 @@ class Guide:
             if machine.spec.gateway:
                 self._entrances.gateways[name] = machine.spec.gateway
             report = cache.report_of(machine)
+            if not (asked or (report and report.work) or name in self._fetching):
+                return
             under_way = [
                 work.version for work in (report.work if report else ()) if work.phase is Phase.FETCHING
             ]

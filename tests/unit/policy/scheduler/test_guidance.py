@@ -7,7 +7,7 @@ from weightline.policy.fanout import Fanout, planner
 from weightline.policy.planner import advice
 from weightline.policy.planner.caching.bursts import BurstPrefetcher
 from weightline.policy.scheduler import guidance
-from weightline.records.commands import CreateStarts
+from weightline.records.commands import CreateStarts, StopStarts
 from weightline.records.reports import CopyWork, Phase
 from weightline.records.starts import StartSpec
 
@@ -135,3 +135,17 @@ def test_a_burst_that_takes_several_steps_to_advise_has_its_trees_built_once(mon
     fleet.scheduler.submit(CreateStarts("key", StartSpec("a:1"), 100), fleet.now)
     sent = Counter(machine for _ in range(10) for machine in fleet.scheduler.step(fleet.now).guidance)
     assert sent == dict.fromkeys(fleet.catalog.machines, 1) and planned == {"a:1": 1}
+
+
+def test_steady_starts_of_a_version_with_ample_copies_need_no_forecast(monkeypatch):
+    fleet = Fleet(30, gpus=8)
+    fleet.publish("a:1")
+    everywhere = fleet.start("a:1", 240)
+    fleet.run(1)
+    fleet.submit(StopStarts(tuple(start.name for start in everywhere)))
+    fleet.run(1)
+    fleet.fail_over()
+    fleet.run(1)
+    forecasts = calls_by_version(monkeypatch, BurstPrefetcher, "_forecast")
+    fleet.run(5, lambda: fleet.start("a:1"))
+    assert len(fleet.running()) > 15 and not forecasts

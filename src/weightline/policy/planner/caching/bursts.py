@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from operator import itemgetter
 
 from weightline.policy.planner.caching.warmer import LEAST_LAG_S, Warmer
 from weightline.policy.planner.index.entities import Purpose, VersionState
@@ -25,6 +26,8 @@ _QUIET_GAPS = 3.0
 """A burst is over once it has been quiet for this many of its usual gaps."""
 _SPARE_SHARE = 0.1
 _NEARLY_DONE_SHARE = 0.25
+_MOST_CLUMPS = 2 * _HORIZON_FETCH_TIMES / NEGLIGIBLE_SHARE
+"""No forecast, with its margins, is for more than so many clumps like the largest."""
 
 
 class BurstPrefetcher:
@@ -79,12 +82,14 @@ class BurstPrefetcher:
         if behind and not version.incoming & fleet.awaited:
             return True
         ahead = version.startable and Feature.AHEAD not in self._without
+        coming = without(version.warm | version.incoming, version.slow)
+        supply = fleet.slots(coming & warmer.suited(version), version.gpus)
+        if not version.fetches and self._is_ample(version, supply):
+            return False
         expected = round(self._forecast(version, now)) if ahead else 0
         if not (expected or version.fetches):
             return False
         spares, late_spares, lagging = self._spares(version, now)
-        coming = without(version.warm | version.incoming, version.slow)
-        supply = fleet.slots(coming & warmer.suited(version), version.gpus)
         # While no machine can get it, more receivers would only evict.
         stuck = not version.holders and any(fetch.blocked for fetch in version.fetches.values())
         if not stuck:
@@ -94,6 +99,10 @@ class BurstPrefetcher:
         if not expected:
             self._trim(version, supply - spares, now)
         return True
+
+    def _is_ample(self, version: VersionState, slots: int) -> bool:
+        """It then needs no forecast, and no further look until its next start."""
+        return slots >= _MOST_CLUMPS * max(map(itemgetter(1), self._clumps.get(version, ())), default=0)
 
     def _supply(self, version: VersionState, slots: int, wanted: int, unfit: Mask, now: float) -> int:
         """Loads copies, and then fetches more, until there are enough slots. Returns how many are warm."""
