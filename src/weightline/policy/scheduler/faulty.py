@@ -272,7 +272,8 @@ class FaultyMachines:
             if len(self._latest) >= MAX_RELEASES:
                 self._latest.clear()
             self._latest[spec.version] = spec, (release := _release(spec))
-        record = self._releases[release] = self._releases.pop(release, None) or _Record()
+        record = self._releases.pop(release) if release in self._releases else _Record()
+        self._releases[release] = record
         if len(self._releases) > MAX_RELEASES:
             del self._releases[next(iter(self._releases))]
         return record
