@@ -28,7 +28,7 @@ _BACKGROUND_STARTS_PER_S = 3.0
 _DEPLOYED_SHARE = 0.25
 """Of the versions. The most popular have a deployment each."""
 _MORE_THAN_FIT = 20
-_THREADS = 100
+_PUBLISHERS, _THREADS = 6, 100
 _caller: Caller
 """A worker process's own."""
 
@@ -125,7 +125,7 @@ class Loads:
 def publish_catalog(setup: Path, logs: Path) -> None:
     caller, began = Caller(setup, logs), time.time()
     until("a leader", lambda: caller.client.cluster().leader)
-    with _workers(setup, logs, caller.plan.client_processes) as workers:
+    with _workers(setup, logs, _PUBLISHERS) as workers:
         digests = dict(zip(caller.plan.catalog, workers.map(_publish, caller.plan.catalog), strict=True))
     (logs / DIGESTS).write_text(json.dumps(digests))
     print(f"{len(digests)} versions after {time.time() - began:.0f} s")

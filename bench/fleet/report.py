@@ -92,6 +92,8 @@ class Report:
         waits = (ready.at - r["due"] - ready.fetched * self._floor_s(ready.version) for r, ready in ran)
         if requests:
             print(f"  {label}: {len(ran)} of {len(requests)} ran; wait: {spread(waits, 2)}")
+            placed = (ready.placed_at - r["due"] for r, ready in ran if not ready.fetched)
+            print(f"    placed, if warm: {spread(placed, 2)}")
             print(f"    answer: {spread((r['at'] - r['sent'] for r in requests), 2)}", end="")
             print(f"; sent up to {max(r['sent'] - r['due'] for r in requests):.2f} s late")
 
