@@ -49,6 +49,7 @@ SCENES = (
     Scene(
         "killed", 60, "burst", (600, _LARGER), Fault("kill", "start", 30, (0.4, 0.45), strikes_leader=True)
     ),
+    Scene("calm-later", 30, "rest"),
     Scene("verify", 110, "verify"),
     Scene("undeploy", 15, "deploy", (0,)),
     Scene("all", 50, "burst", (0, _LARGEST)),
