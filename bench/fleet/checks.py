@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from bench.fleet.plan import GPUS
 from bench.fleet.record import Record
+from bench.fleet.scenes import BY_NAME
 from bench.fleet.server import GPU_IN_USE, WRONG_BYTES
 from bench.fleet.watching import Change
 from bench.real_machines.reading import generalised
@@ -58,10 +59,16 @@ def starts_end_only_by_a_stop_or_a_fault(record: Record) -> Iterator[str]:
     stopped_at = {id: line["at"] for line in reversed(record.noted("stops")) for id in line["ids"]}
     for change in record.latest.values():
         is_unasked = not change.deployment and stopped_at.get(change.id, float("inf")) > change.at
-        is_lost = change.state == "lost" and not (
-            change.machine and record.is_struck(change.machine, change.at)
-        )
-        if change.state == "failed" or is_lost or (change.state == "stopped" and is_unasked):
+        is_struck = bool(change.machine) and record.is_struck(change.machine, change.at)
+        scene = BY_NAME.get(record.scene_at(change.at))
+        # With no reboot, the next agent knows that its servers have ended, so they fail and are not lost.
+        was_killed = is_struck and scene and scene.fault and scene.fault.strike == "kill"
+        is_wrong = {
+            "stopped": is_unasked,
+            "lost": not is_struck,
+            "failed": not (was_killed and change.reason and change.reason["code"] == "machine_restarted"),
+        }
+        if is_wrong.get(change.state):
             yield f"{record.scene_at(change.at)}: {change.id} {change.state}: {change.reason}"
 
 
