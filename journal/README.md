@@ -57,6 +57,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [no-eviction-on-a-look](no-eviction-on-a-look.md) | Why no eviction rests on a look at a store | |
 | [restart-editions](restart-editions.md) | A restart as a roll to a new edition, and what guards a roll with no way back | |
 | [standbys-as-replicas](standbys-as-replicas.md) | Standbys that go through the replicas' placer, and move when they crowd | |
+| [start-first](start-first.md) | Starting from memory while the victims are checked | |
 
 ## Transfers
 
@@ -86,6 +87,8 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [fast-tls](fast-tls.md) | A native loop for TLS | By peer-frames and relay |
 | [bounds-of-the-origin](bounds-of-the-origin.md) | Connections, buffers and hung disks at Weightline's own origin | |
 | [one-reader-of-the-stores](one-reader-of-the-stores.md) | Tracing wrong bytes to a store, and telling a lost history's backups | |
+| [the-origins-folder](the-origins-folder.md) | Later objects of the own origin go into bins, and none is moved | |
+| [upkeep-of-many-versions](upkeep-of-many-versions.md) | Filling, flagging and clearing 70,000 small versions | |
 
 ## The agent
 
@@ -159,6 +162,10 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [standing-consents](standing-consents.md) | Consents that stand, in place of usage markers | |
 | [voted-promotions](voted-promotions.md) | Why a promotion's vote stands until the bidder's catalog has decided | |
 | [roll-of-clusters](roll-of-clusters.md) | Telling that a store has lost another cluster's records | |
+| [asking-the-neighbours](asking-the-neighbours.md) | A purge asks the separate clusters | |
+| [bursts-under-mass-faults](bursts-under-mass-faults.md) | Who waits for whom when most agents restart, and where the leader's time goes then | |
+| [what-a-report-costs](what-a-report-costs.md) | What real agents send, where a controller's time goes, and the window on reports | |
+| [two-thousand-real-agents](two-thousand-real-agents.md) | Where the time goes on a site of 2,000 real agents, with its faults | |
 
 ## The API, clients and publishing
 
@@ -210,6 +217,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [cutting-links](cutting-links.md) | Partitions and crashes without root | Where the nodes read the switch, by stand-ins |
 | [manual-from-the-code](manual-from-the-code.md) | Generating the reference, and running the commands of the runbooks | |
 | [suspected-faults](suspected-faults.md) | Faults that were read in the code, and have yet to be shown | |
+| [mended-lab](mended-lab.md) | Figures of 0.9.0 and of later code, once the lab no longer flattered | |
 
 ## Faults of 0.7.0
 
@@ -237,6 +245,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 
 | Entry | Bug |
 |---|---|
+| [a_cut_evicts_copies_on_the_healthy_side](bugs/a_cut_evicts_copies_on_the_healthy_side.md) | A cut of a third of a site made the rest evict copies |
 | [absent_machine_cannot_renew_through_join](bugs/absent_machine_cannot_renew_through_join.md) | A machine that was off could not renew its certificate through `--join` |
 | [accept_loss_cordons_machines_again](bugs/accept_loss_cordons_machines_again.md) | `accept-loss` cordoned machines again if a controller had been down during their uncordon |
 | [accept_loss_of_all_disks_forgets_retirements](bugs/accept_loss_of_all_disks_forgets_retirements.md) | Accepting the loss of every disk forgot retirements and revocations |
@@ -317,6 +326,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [bad_release_returns_from_its_trial](bugs/bad_release_returns_from_its_trial.md) | A halted bad release came back after a moment of silence, a cordon or a count of 0 |
 | [bad_sector_at_origin_is_never_flagged](bugs/bad_sector_at_origin_is_never_flagged.md) | A bad sector at the own origin looked like an outage |
 | [base_and_delta_go_with_no_check_for_rot](bugs/base_and_delta_go_with_no_check_for_rot.md) | A base and a delta that were a version's last copy went with no check for rot |
+| [bench_cannot_publish_its_own_files](bugs/bench_cannot_publish_its_own_files.md) | `bench` could not publish its own files |
 | [black_hole_is_blamed_on_sound_peers](bugs/black_hole_is_blamed_on_sound_peers.md) | `status` named the sound machines when one link dropped large packets |
 | [blocked_log_freezes_the_controllers](bugs/blocked_log_freezes_the_controllers.md) | A log that nobody read froze the controllers |
 | [boot_trim_deletes_cache_in_use](bugs/boot_trim_deletes_cache_in_use.md) | The trim at start-up deleted a cache in use |
@@ -335,6 +345,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [budget_broken_while_a_successor_loads_elsewhere](bugs/budget_broken_while_a_successor_loads_elsewhere.md) | Budgets were broken without need or without use, and were not broken for Pods that had crashed |
 | [budget_keeps_pods_on_a_damaged_part](bugs/budget_keeps_pods_on_a_damaged_part.md) | Pods kept serving on a damaged part |
 | [budget_keeps_pods_on_rot_of_a_retired_version](bugs/budget_keeps_pods_on_rot_of_a_retired_version.md) | A budget kept Pods on wrong bytes if their version was retired |
+| [burst_of_pods_never_ends](bugs/burst_of_pods_never_ends.md) | The benchmark of 300 Pods never ended |
 | [bursts_flatter_the_product](bugs/bursts_flatter_the_product.md) | The benchmark of bursts hid most of a wait |
 | [busy_disk_starves_verify](bugs/busy_disk_starves_verify.md) | Starts could hold up `verify` and a holder's vouching without end |
 | [busy_holder_fails_starts_of_lost_versions](bugs/busy_holder_fails_starts_of_lost_versions.md) | Starts failed with `origin_changed` while a healthy holder was feeding them |
@@ -401,6 +412,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [controller_lost_in_a_rotation_cannot_be_replaced](bugs/controller_lost_in_a_rotation_cannot_be_replaced.md) | A controller that was lost between two steps of a rotation could not be replaced |
 | [controller_takes_the_origins_place](bugs/controller_takes_the_origins_place.md) | A new controller could be given the origin's address or name |
 | [controllers_cannot_be_scaled_to_zero](bugs/controllers_cannot_be_scaled_to_zero.md) | Scaling the controllers to zero left some of them running |
+| [controllers_grew_in_a_soak](bugs/controllers_grew_in_a_soak.md) | Controllers grew by over 1 MB a minute in a soak |
 | [controllers_open_a_generation_from_before_a_restore](bugs/controllers_open_a_generation_from_before_a_restore.md) | A lone controller opened a catalog from before a restore |
 | [copies_are_evicted_for_a_start_that_fails](bugs/copies_are_evicted_for_a_start_that_fails.md) | A copy was evicted for a start that could not get enough room |
 | [copies_from_before_a_takeover_undo_revocations](bugs/copies_from_before_a_takeover_undo_revocations.md) | Folder copies from before a takeover undid revocations |
@@ -601,6 +613,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [full_cache_disk_ends_a_reloading_server](bugs/full_cache_disk_ends_a_reloading_server.md) | A full disk under the caches made a reload stop the server |
 | [full_disk_counts_as_empty](bugs/full_disk_counts_as_empty.md) | A full disk was taken for an empty one |
 | [full_machine_ends_the_search_for_a_standby](bugs/full_machine_ends_the_search_for_a_standby.md) | One full machine ended the search for a standby |
+| [full_mirror_is_retried_for_ever](bugs/full_mirror_is_retried_for_ever.md) | Every version that a full mirror lacked was read again every five minutes |
 | [full_mirror_keeps_backups_from_the_others](bugs/full_mirror_keeps_backups_from_the_others.md) | A mirror that takes no writes keeps backups from the mirrors after it |
 | [gaps_in_folders_of_parts_and_links](bugs/gaps_in_folders_of_parts_and_links.md) | Parts in rsync's own folder, and deletions through a link, were overlooked |
 | [gate_deaf_after_api_server_power_cut](bugs/gate_deaf_after_api_server_power_cut.md) | The gate controllers were deaf for ten minutes after a power cut at the API server |
@@ -620,6 +633,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [group_meets_at_an_earlier_groups_port](bugs/group_meets_at_an_earlier_groups_port.md) | A group could meet at an earlier group's port |
 | [group_preempts_two_groups_where_one_would_do](bugs/group_preempts_two_groups_where_one_would_do.md) | A group preempted two groups where one would do |
 | [groups_stack_on_the_same_machines](bugs/groups_stack_on_the_same_machines.md) | All groups of a deployment went to the same machines |
+| [guest_ends_a_standing_purge_on_one_sites_word](bugs/guest_ends_a_standing_purge_on_one_sites_word.md) | A guest ended a standing purge on the word of one site |
 | [guest_fails_on_rot_beside_a_sound_mirror](bugs/guest_fails_on_rot_beside_a_sound_mirror.md) | A guest's start fails on rot at the origin, beside a sound mirror |
 | [guest_from_before_its_join_takes_old_tokens](bugs/guest_from_before_its_join_takes_old_tokens.md) | A guest that was restored from before its join took revoked tokens |
 | [guest_gives_an_old_tag_as_the_latest](bugs/guest_gives_an_old_tag_as_the_latest.md) | A guest gave an old tag as a name's newest |
@@ -669,6 +683,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [http_route_opens_the_machines_run_folder](bugs/http_route_opens_the_machines_run_folder.md) | An HTTP route opened the machine's `/run` |
 | [hub_small_files_are_unchecked](bugs/hub_small_files_are_unchecked.md) | A gateway's page was saved as `config.json`, and a folder marker emptied a file |
 | [hubs_tokenizer_refuses_own_weights](bugs/hubs_tokenizer_refuses_own_weights.md) | A checkpoint that took its tokenizer from the hub was refused |
+| [huge_file_swells_the_copier](bugs/huge_file_swells_the_copier.md) | Copying a file of 1.6 TB to a mirror took the controller to 855 MB |
 | [huge_number_in_a_pod_crashes_the_scheduler](bugs/huge_number_in_a_pod_crashes_the_scheduler.md) | A number beyond 64 bits made the scheduler fail on one leader after another |
 | [hung_disk_keeps_catalog_closed](bugs/hung_disk_keeps_catalog_closed.md) | A hung disk kept the catalog closed, and nothing named it |
 | [hung_disk_spares_a_server_its_deadline](bugs/hung_disk_spares_a_server_its_deadline.md) | On a disk that took no writes, a server outlived a drain's deadline |
@@ -709,9 +724,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [killed_prestart_leaves_a_torn_cache](bugs/killed_prestart_leaves_a_torn_cache.md) | A killed prestarted process left a torn cache |
 | [known_clone_takes_idle_machines_name](bugs/known_clone_takes_idle_machines_name.md) | A clone that had been named took over while the original restarted |
 | [kubelet_restart_leaves_pods_unguarded](bugs/kubelet_restart_leaves_pods_unguarded.md) | A kubelet's restart during a burst of mounts left Pods with no check at their containers' starts |
+| [lab_hides_the_default_mirror](bugs/lab_hides_the_default_mirror.md) | The lab could not play the default installation |
 | [lab_restart_resumes_a_paused_server](bugs/lab_restart_resumes_a_paused_server.md) | The lab resumed a server that its keeper had paused |
 | [large_clusters_pass_the_cap](bugs/large_clusters_pass_the_cap.md) | On a file system with large allocation units, the store passed its cap |
 | [large_fleet_call_applies_twice](bugs/large_fleet_call_applies_twice.md) | A large fleet call could apply twice beside 0.5.0 |
+| [large_gpu_cordon_stays_half_done](bugs/large_gpu_cordon_stays_half_done.md) | `cordon --gpu` on over 100 machines stayed half done |
 | [large_manifests_break_all_links](bugs/large_manifests_break_all_links.md) | Legal requests made a message of over 64 MiB |
 | [large_rescue_takes_every_receiver](bugs/large_rescue_takes_every_receiver.md) | A large rescue took every receiver, and other last copies missed their deadline |
 | [largest_anywhere_request_can_never_end](bugs/largest_anywhere_request_can_never_end.md) | The largest request that `anywhere` accepts could be neither placed nor stopped |
@@ -829,6 +846,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [new_lab_meets_a_taken_port](bugs/new_lab_meets_a_taken_port.md) | A new lab failed on a port that it had claimed |
 | [new_leader_fails_a_moving_start](bugs/new_leader_fails_a_moving_start.md) | A new leader failed a start that was making progress |
 | [new_leader_stops_a_loading_replacement](bugs/new_leader_stops_a_loading_replacement.md) | A new leader stopped the loading replacement of a silent replica |
+| [new_machines_are_listed_as_silent](bugs/new_machines_are_listed_as_silent.md) | New machines were listed as silent |
 | [new_memory_dir_stops_sound_replicas](bugs/new_memory_dir_stops_sound_replicas.md) | A new `memory_dir` stopped sound replicas, and their memory was never freed |
 | [new_pod_reads_older_rot](bugs/new_pod_reads_older_rot.md) | A new Pod read older rot in any copy over 256 MiB |
 | [new_runtime_drops_the_other_params](bugs/new_runtime_drops_the_other_params.md) | A new runtime with one param removed the others |
@@ -854,6 +872,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [old_backup_skips_the_bars](bugs/old_backup_skips_the_bars.md) | A site that was restored from a backup of 0.8.0 took up a retired version |
 | [old_client_cannot_back_up](bugs/old_client_cannot_back_up.md) | The last release's client could not take a backup |
 | [old_commits_weights_are_saved](bugs/old_commits_weights_are_saved.md) | A folder was saved with the weights of an earlier commit |
+| [old_disk_revives_a_refused_request](bugs/old_disk_revives_a_refused_request.md) | An old disk carried out a refused retirement or purge |
 | [old_disk_revives_a_returned_consent](bugs/old_disk_revives_a_returned_consent.md) | An old disk revived a consent that had been given back |
 | [old_drains_block_a_lost_replicas_replacement](bugs/old_drains_block_a_lost_replicas_replacement.md) | Old drains kept a lost replica from being replaced |
 | [old_folders_accept_revoked_tokens](bugs/old_folders_accept_revoked_tokens.md) | Old copies of all folders undid revocations although the origin knew of them |
@@ -875,6 +894,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [one_failed_server_stalls_a_large_burst](bugs/one_failed_server_stalls_a_large_burst.md) | One failed server made a large burst stall and unseat the leader |
 | [one_flipped_bit_shuts_out_the_only_holder](bugs/one_flipped_bit_shuts_out_the_only_holder.md) | One flipped bit shut out the only holder of what the origin had lost |
 | [one_lost_index_entry_lets_a_purge_take_a_shared_file](bugs/one_lost_index_entry_lets_a_purge_take_a_shared_file.md) | One lost entry of the index let a purge delete a separate cluster's file |
+| [one_lost_page_costs_a_whole_hash](bugs/one_lost_page_costs_a_whole_hash.md) | One page that left the cache during a fetch had its whole file hashed again |
 | [one_odd_pod_stops_every_gate](bugs/one_odd_pod_stops_every_gate.md) | One tenant's odd Pod stopped every gate |
 | [one_old_disk_overwrites_a_grown_cluster](bugs/one_old_disk_overwrites_a_grown_cluster.md) | One controller's old disk overwrote the majority's catalog |
 | [one_outage_fails_a_start_whose_proof_advances](bugs/one_outage_fails_a_start_whose_proof_advances.md) | One short outage failed a start whose proof was advancing |
@@ -908,6 +928,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [oversized_file_is_uploaded_before_it_is_refused](bugs/oversized_file_is_uploaded_before_it_is_refused.md) | A file of over 4 TiB was uploaded before it was refused |
 | [own_home_shows_the_keys_beside_a_program](bugs/own_home_shows_the_keys_beside_a_program.md) | A runtime with its own `HOME` saw the keys beside a program |
 | [own_hosts_file_gets_no_check](bugs/own_hosts_file_gets_no_check.md) | A container with its own /etc/hosts was never checked again |
+| [own_origin_fills_its_folder_on_ext4](bugs/own_origin_fills_its_folder_on_ext4.md) | On ext4, the own origin took no more objects from about 37,000 versions |
 | [paddle_checkpoint_is_refused](bugs/paddle_checkpoint_is_refused.md) | A sound PaddlePaddle checkpoint was refused |
 | [param_mounts_another_teams_copy_in_a_container](bugs/param_mounts_another_teams_copy_in_a_container.md) | A param mounted another team's copy in a container |
 | [param_runs_as_code_behind_a_shell_wrapper](bugs/param_runs_as_code_behind_a_shell_wrapper.md) | A param ran as code behind a shell wrapper |
@@ -931,6 +952,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [plain_warm_still_drops_a_larger_keep](bugs/plain_warm_still_drops_a_larger_keep.md) | A plain `warm` during a recovery still dropped a larger `keep` |
 | [plan_misses_the_way_back_after_a_revert](bugs/plan_misses_the_way_back_after_a_revert.md) | After a reverted release, the plan hid the purge of the way back |
 | [planner_keeps_retired_versions](bugs/planner_keeps_retired_versions.md) | The planner kept retired versions that had found no machine |
+| [player_falls_behind](bugs/player_falls_behind.md) | The player of `bench` fell behind its schedule |
 | [pod_shows_one_team_anothers_version](bugs/pod_shows_one_team_anothers_version.md) | A Pod's start showed one team another's version |
 | [pods_gpus_are_miscounted](bugs/pods_gpus_are_miscounted.md) | A Pod's renamed GPUs counted against no quota, and a shared claim many times |
 | [power_cut_is_blamed_on_an_earlier_run](bugs/power_cut_is_blamed_on_an_earlier_run.md) | A power cut was reported as an earlier run's crash |
@@ -965,6 +987,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [purge_after_a_promotion_deletes_a_neighbours_version](bugs/purge_after_a_promotion_deletes_a_neighbours_version.md) | After a promotion, a purge deleted a separate cluster's version |
 | [purge_after_a_restore_deletes_a_serving_version](bugs/purge_after_a_restore_deletes_a_serving_version.md) | After a restore, `purge` deleted a version that an unheard machine served |
 | [purge_after_a_restore_takes_a_serving_version](bugs/purge_after_a_restore_takes_a_serving_version.md) | After a restore, a purge took a version that was serving |
+| [purge_after_a_rollback_of_a_second_takes_a_neighbours_file](bugs/purge_after_a_rollback_of_a_second_takes_a_neighbours_file.md) | After a rollback of a second, a purge deleted a separate cluster's file |
 | [purge_after_a_short_rollback_takes_an_absent_sites_version](bugs/purge_after_a_short_rollback_takes_an_absent_sites_version.md) | After a rollback of seconds, a purge deleted what an absent site served |
 | [purge_believes_an_empty_listing](bugs/purge_believes_an_empty_listing.md) | A gateway's page let `purge` delete other versions' data |
 | [purge_cannot_free_a_full_origin](bugs/purge_cannot_free_a_full_origin.md) | `purge` could not free a full origin |
@@ -982,6 +1005,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [purged_copy_stays_above_the_cap](bugs/purged_copy_stays_above_the_cap.md) | With no controller, a purged copy kept a machine above its cap |
 | [purged_copy_stays_without_a_controller](bugs/purged_copy_stays_without_a_controller.md) | Without an upgraded controller, a purged version's copy was called the last of a lost one |
 | [purged_delta_stays_after_a_crash](bugs/purged_delta_stays_after_a_crash.md) | A purged version's unfinished delta stayed after a crash |
+| [purged_manifests_stay_in_memory](bugs/purged_manifests_stay_in_memory.md) | A purged version's manifest stayed in the controller's memory |
 | [purged_version_is_said_not_to_be_purged](bugs/purged_version_is_said_not_to_be_purged.md) | A repeated purge said that the version was not purged |
 | [put_back_origin_keeps_a_revoked_token](bugs/put_back_origin_keeps_a_revoked_token.md) | An origin that was put back accepted a revoked token for a day |
 | [put_leaves_the_canary](bugs/put_leaves_the_canary.md) | A `PUT` with `"canary": null` left the canary |
@@ -1010,6 +1034,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [reboot_deletes_pods_on_a_version_in_memory](bugs/reboot_deletes_pods_on_a_version_in_memory.md) | A reboot got Pods on a version in memory deleted as damaged |
 | [reboot_takes_a_release_whose_base_was_evicted](bugs/reboot_takes_a_release_whose_base_was_evicted.md) | A reboot took a version in memory whose base was evicted |
 | [reboot_with_a_new_address_is_refused](bugs/reboot_with_a_new_address_is_refused.md) | A machine that rebooted with a new address, store or order of cards was refused |
+| [rebooted_machines_draw_starts_away](bugs/rebooted_machines_draw_starts_away.md) | Machines that came back drew starts away from healthy ones |
 | [recalled_detach_never_unloads](bugs/recalled_detach_never_unloads.md) | A detach that came to light after a restore unloaded nothing |
 | [record_that_cannot_be_loaded_stops_every_leader](bugs/record_that_cannot_be_loaded_stops_every_leader.md) | A record on which the load failed stopped every scheduler |
 | [referee_lets_any_damaged_server_be_stopped](bugs/referee_lets_any_damaged_server_be_stopped.md) | The simulation's referee let an agent stop any server on wrong bytes |
@@ -1045,6 +1070,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [reload_wait_never_ends_on_a_lost_file](bugs/reload_wait_never_ends_on_a_lost_file.md) | `scale --reload --wait` never ended if the origin had lost a file |
 | [removed_founder_purges_the_fleets_files](bugs/removed_founder_purges_the_fleets_files.md) | A removed founder deleted what it had saved before it had a name |
 | [removed_guest_calls_a_version_unknown](bugs/removed_guest_calls_a_version_unknown.md) | A removed guest called a saved version unknown |
+| [removed_mirror_goes_on_serving](bugs/removed_mirror_goes_on_serving.md) | A mirror that was removed went on serving |
 | [removed_site_forgets_listed_versions](bugs/removed_site_forgets_listed_versions.md) | A removed site called a version unknown that it had just listed |
 | [removed_site_keeps_the_admin_token](bugs/removed_site_keeps_the_admin_token.md) | A removed site's own token was still admin of the site that removed it |
 | [removed_sites_promotion_takes_the_fleet_along](bugs/removed_sites_promotion_takes_the_fleet_along.md) | A removed site's promotion takes the fleet along |
@@ -1155,6 +1181,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [retire_waits_for_a_paused_origin](bugs/retire_waits_for_a_paused_origin.md) | `retire` blamed the catalog for an origin that was away |
 | [retired_version_starts_after_a_rollback](bugs/retired_version_starts_after_a_rollback.md) | After a rollback of the origin, an absent site started a retired version |
 | [retirement_during_a_restore_is_undone](bugs/retirement_during_a_restore_is_undone.md) | A version that was retired while a restore was planned started again |
+| [retry_of_mirror_add_is_a_key_conflict](bugs/retry_of_mirror_add_is_a_key_conflict.md) | The retry of `mirror add` was refused as a different request |
 | [returning_controller_revives_dead_endpoint](bugs/returning_controller_revives_dead_endpoint.md) | A controller that woke revived a dead machine |
 | [returning_fleet_is_called_silent](bugs/returning_fleet_is_called_silent.md) | Healthy machines were called silent when a whole fleet joined or came back |
 | [returning_holder_is_never_used](bugs/returning_holder_is_never_used.md) | A holder that came back was never used |
@@ -1197,6 +1224,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [rotten_twin_passes_the_cap](bugs/rotten_twin_passes_the_cap.md) | The store passed its cap when a resumed copy could not link to a shared file |
 | [router_drops_a_lost_replica_after_one_503](bugs/router_drops_a_lost_replica_after_one_503.md) | The example router dropped a lost replica after one 503 |
 | [router_passes_cookies_between_callers](bugs/router_passes_cookies_between_callers.md) | The example router sent one caller's cookie with another's request |
+| [rule_counts_on_a_tag_that_is_being_retired](bugs/rule_counts_on_a_tag_that_is_being_retired.md) | A rule purged the older tag while the newest was being retired |
+| [rule_misses_damage_that_an_absent_site_found](bugs/rule_misses_damage_that_an_absent_site_found.md) | A rule purged the last sound tag |
 | [rule_never_lets_go_what_one_site_purged](bugs/rule_never_lets_go_what_one_site_purged.md) | A rule never let go of a tag that one site had purged for itself |
 | [rule_purges_the_last_publish_of_a_tag_that_was_looked_up](bugs/rule_purges_the_last_publish_of_a_tag_that_was_looked_up.md) | `retain` purged a neighbour's tag that had been looked up first and published last |
 | [rule_purges_the_last_usable_tag](bugs/rule_purges_the_last_usable_tag.md) | A rule purged a name's last usable tag |
@@ -1277,6 +1306,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [slow_daemon_leaves_a_dead_server_listed](bugs/slow_daemon_leaves_a_dead_server_listed.md) | A dead server stayed listed while its daemon was slow |
 | [slow_freeing_passes_the_cap](bugs/slow_freeing_passes_the_cap.md) | The disk cap was passed, or counted wrongly |
 | [slow_holder_never_vouches](bugs/slow_holder_never_vouches.md) | A holder whose disk read under 100 MB/s could never vouch |
+| [slow_link_never_fills_a_mirror](bugs/slow_link_never_fills_a_mirror.md) | A mirror behind a link of 4 MB/s was never filled |
 | [slow_link_was_forgotten](bugs/slow_link_was_forgotten.md) | A slow link was forgotten once its fetch had ended |
 | [slow_origin_gives_no_byte](bugs/slow_origin_gives_no_byte.md) | A slow origin gave no byte |
 | [slow_origin_never_proves_a_copy](bugs/slow_origin_never_proves_a_copy.md) | The origin's proof never ended below 1.1 MB/s |
@@ -1325,6 +1355,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [standbys_disk_room](bugs/standbys_disk_room.md) | Standbys kept their disk room from the wrong copies |
 | [standbys_put_every_replica_on_one_machine](bugs/standbys_put_every_replica_on_one_machine.md) | Standbys put all replicas on one machine |
 | [standing_down_drains_too_briefly](bugs/standing_down_drains_too_briefly.md) | A slow commit shortened the drain before a replica stood by |
+| [standing_request_is_lost_with_its_asker](bugs/standing_request_is_lost_with_its_asker.md) | A standing retirement or purge was lost with the site that was asked |
 | [start_and_stop_wait_in_silence](bugs/start_and_stop_wait_in_silence.md) | `start` and `stop --wait` waited in silence |
 | [start_circles_among_full_machines](bugs/start_circles_among_full_machines.md) | A start circled among full machines and never ran |
 | [start_during_a_warming_reads_older_rot](bugs/start_during_a_warming_reads_older_rot.md) | A start that joined a fetch read rot from before its request |
@@ -1336,11 +1367,13 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [start_fails_while_the_holder_lists_its_disk](bugs/start_fails_while_the_holder_lists_its_disk.md) | A start failed while the only holder listed its disk |
 | [start_fails_while_the_holder_restarts](bugs/start_fails_while_the_holder_restarts.md) | A start failed with `origin_changed` while the only holder's agent restarted |
 | [start_hangs_after_restore](bugs/start_hangs_after_restore.md) | After a restore, machines took up no new start of a later version |
+| [start_of_a_huge_file_blames_a_busy_origin](bugs/start_of_a_huge_file_blames_a_busy_origin.md) | A fetch of a huge file read its chunk list some fifty times, and blamed the origin |
 | [start_stays_where_the_origin_is_refused](bugs/start_stays_where_the_origin_is_refused.md) | Starts waited and failed on the one machine that could not read the origin |
 | [start_times_out_while_holders_read](bugs/start_times_out_while_holders_read.md) | A start timed out while holders read the copy that it had to evict |
 | [start_waits_for_ever_on_a_refused_file](bugs/start_waits_for_ever_on_a_refused_file.md) | A start waited for ever while the proof of a last copy kept failing |
 | [starts_changed_places_among_head_starts](bugs/starts_changed_places_among_head_starts.md) | Starts changed places among machines that all lacked room |
 | [starts_of_two_sites_share_an_id](bugs/starts_of_two_sites_share_an_id.md) | Starts in different sites got the same id |
+| [starts_refused_while_agents_restart](bugs/starts_refused_while_agents_restart.md) | Starts were refused or left unanswered while all agents restarted |
 | [starved_controller_misses_many_silent_machines](bugs/starved_controller_misses_many_silent_machines.md) | A starved controller was slow to notice four or more silent machines |
 | [starved_controller_offers_dead_servers](bugs/starved_controller_offers_dead_servers.md) | A starved controller offered a dead machine's servers |
 | [stateful_set_hides_a_budgets_circle](bugs/stateful_set_hides_a_budgets_circle.md) | A StatefulSet's missing Pod kept its other Pods on a damaged copy |
@@ -1385,9 +1418,11 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [takeover_ignores_what_the_mirror_knows](bugs/takeover_ignores_what_the_mirror_knows.md) | A takeover ignores the mirror's records |
 | [takeover_leaves_the_mirror_with_the_lost_keys](bugs/takeover_leaves_the_mirror_with_the_lost_keys.md) | A takeover left a further origin with the lost cluster's keys |
 | [takeover_locks_other_sites_out](bugs/takeover_locks_other_sites_out.md) | The takeover runbook locked the other sites out of Weightline's own origin |
+| [takeover_picks_a_mirror_by_its_spelling](bugs/takeover_picks_a_mirror_by_its_spelling.md) | A takeover picks the default mirror by the spelling of its address |
 | [takeover_purges_the_old_clusters_files](bugs/takeover_purges_the_old_clusters_files.md) | A cluster that had taken over purged the files of the old one, which was back at work |
 | [takeover_stops_a_group_that_enrols_slowly](bugs/takeover_stops_a_group_that_enrols_slowly.md) | A takeover stopped groups whose machines had yet to enrol again |
 | [team_is_told_other_deployments_names](bugs/team_is_told_other_deployments_names.md) | A team was told the names of deployments of no team |
+| [team_reads_another_teams_file_by_its_hash](bugs/team_reads_another_teams_file_by_its_hash.md) | A team's publisher read another team's file by its hash |
 | [team_takes_the_route_of_a_deployment](bugs/team_takes_the_route_of_a_deployment.md) | A team's deployment got the requests of another deployment |
 | [teams_apply_purges_a_shared_version](bugs/teams_apply_purges_a_shared_version.md) | A team's `apply` let a rule purge a shared version that it was moving |
 | [teams_dry_run_passes_a_forbidden_name](bugs/teams_dry_run_passes_a_forbidden_name.md) | A team's dry run passed a name that it may not publish |
@@ -1472,6 +1507,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [verify_calls_a_slow_disk_hung](bugs/verify_calls_a_slow_disk_hung.md) | `verify` took a slow disk for one that hangs |
 | [verify_hangs_after_an_agents_restart](bugs/verify_hangs_after_an_agents_restart.md) | `verify` hung if its agent came back to the same controller |
 | [verify_holds_up_a_warm_start](bugs/verify_holds_up_a_warm_start.md) | A warm start waited for the whole of a `verify` of its copy |
+| [verify_is_sent_again_each_minute](bugs/verify_is_sent_again_each_minute.md) | A long `verify` was sent to another controller each minute |
+| [verify_makes_healthy_machines_silent](bugs/verify_makes_healthy_machines_silent.md) | A `verify` of the whole site made healthy machines silent |
 | [verify_misses_rot_under_mapping_server](bugs/verify_misses_rot_under_mapping_server.md) | `verify` called a copy sound without reading its disk |
 | [verify_never_ends_on_a_hung_disk](bugs/verify_never_ends_on_a_hung_disk.md) | One machine's hung disk kept `verify` from ending |
 | [verify_omits_a_bucket_that_failed](bugs/verify_omits_a_bucket_that_failed.md) | `verify` did not mention a bucket that failed, if it found damage elsewhere |
@@ -1481,6 +1518,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [verify_skips_the_disk_of_a_kept_version](bugs/verify_skips_the_disk_of_a_kept_version.md) | `verify` did not read the disk's copy of a kept version in memory |
 | [verify_skips_the_mirror_in_other_sites](bugs/verify_skips_the_mirror_in_other_sites.md) | `verify` passes a rotten mirror in every site but the first |
 | [version_counts_dead_copies](bugs/version_counts_dead_copies.md) | A version showed copies that were all on dead machines |
+| [versions_stay_damaged_long_after_the_origin_is_back](bugs/versions_stay_damaged_long_after_the_origin_is_back.md) | Versions showed as damaged long after the origin had their files back |
 | [vllm_group_meets_on_loopback](bugs/vllm_group_meets_on_loopback.md) | `vllm-group` could not start on machines whose own name is 127.0.1.1 |
 | [vm_clone_passes_for_a_reboot](bugs/vm_clone_passes_for_a_reboot.md) | A virtual machine's clone passed for its reboot |
 | [wait_blames_silent_machines_for_a_drain](bugs/wait_blames_silent_machines_for_a_drain.md) | `scale --wait` blamed silent machines for a drain |

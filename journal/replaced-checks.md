@@ -194,7 +194,7 @@ Three models that wrote none of these changes read them. Those that only add cas
 
 | Test | What changed | Verdict |
 |---|---|---|
-| `test_priorities`, on a small fleet | Its limit rose from 1.15 to 1.65 floors, and it has a new case for stores that are read whole | **It is looser,** and fitted to the cost of [evicting on no look](no-eviction-on-a-look.md) |
+| `test_priorities`, on a small fleet | Its limit rose from 1.15 to 1.65 floors, and it has a new case for stores that are read whole | It was looser, and fitted to the cost of [evicting on no look](no-eviction-on-a-look.md). Since [starts come first](start-first.md), the limit is 1.15 again for every kind of store |
 | `test_costs`, `test_custody` | A copy beside a custodian needs a proof, and no longer a look | They hold, since the look was the bug |
 | `test_bounds`, on memory | Nothing, but a holder now admits 3,072 connections | **It proves less,** since it opens 96 |
 | `test_allow_list`, `test_ordinary_runtimes` | A mount is exposed, and a script's write became a read | They follow [the new rule](only-settings-give.md) |
@@ -210,3 +210,29 @@ Three models that wrote none of these changes read them. Those that only add cas
 | `test_https` | It holds its ports until the controller has them | Not yet checked by another. No assertion changed |
 | `RealCluster.await_ready` | Its client waits as long as the helper does, and no longer 9 s | Not yet checked by another. Two tests of the kubelet call it as a controller's process starts, and on a busy host each once ran out of a time that is shorter than the promised 15 s |
 | `test_operator_slips`, on a replacement that was cut short | It expects a sole controller in `cluster.json` beside its successor | Not yet checked by another. It had demanded [the bug](bugs/replacing_a_sole_controller_cuts_off_its_operator.md) |
+
+## Tests that changed with the work on speed
+
+Nobody but their authors has read these yet.
+
+| Test | What changed |
+|---|---|
+| The referee of the simulations | It excuses only a start that a fault has struck, and a bare `stalled` only within 5 s of a fault. It is stricter |
+| `test_costs`, `test_head_start`, `test_departures`, `test_proofs`, and one of `test_damage` | They are of starts that wait for their victims, so their agents now have too little memory to start from. `test_costs` also demands one fetch's time with memory |
+| `test_damage`, on a last copy; `test_real_disk` | They wait for the eviction or the write, which may now follow the start |
+| `FakeDisk`; the policy tests' `Cluster` | A rename may replace a link into memory, as on a real disk. Orders have format 6 |
+| `a_neighbour_that_is_merely_down_delays_nothing` | It demanded [a loss](asking-the-neighbours.md), and became `a_neighbour_that_is_down_delays_only_older_versions`. Five older stories run with the question turned off, so that they still test the records |
+| `a_consent_ends_once_its_asker_is_removed` | It demanded [a lost request](bugs/standing_request_is_lost_with_its_asker.md), and is now only of a rule's consent |
+| `test_a_teams_pass_uploads_no_file_that_is_there` | It demanded the reuse of another team's file, and now that of the team's own |
+| The sabotage of absences | Its eight seeds run four at a time |
+| The sabotage of storms, `fewer replicas serve` | **It was changed after it failed.** One seed in eight had noticed it, and that seed shifted. It now has a scene that all four seeds notice, and a control |
+| The sabotage `awaited-briefly` | It follows a line that moved |
+| `test_large_fleets` | A start among 2,000 registrations must be taken in the next step, and no longer within 10 s |
+| `test_false_listings` | Its gateway also spoils the origin's call that lists many files, and each test runs with and without that call |
+| `test_sessions`, `test_progress`, `test_open_long_calls`, `test_overload` | Their stand-ins send inventories, echoes, beats and reports as real nodes do |
+| `test_packed_manifests`; the census of ageing | They no longer read a library's counters. The census lists the cache of unpacked manifests as capped |
+| The simulated surroundings | Two more modules of the origin get the simulated clock, without which a seed did not repeat |
+| `test_stored_data`, for 0.9.0 | **It was changed after it failed.** It removes the backup's mirror, which is gone, as the runbook says. A random address had decided whether the restore waited for that mirror, which is an open bug with its own test |
+| `test_missed_changes` | It waits until a stopped controller counts as absent before it restores without it |
+| `test_upgrade`, on refused nodes; `test_provenance` | Controllers of 0.8.0 get their publish from their own client, and the test of the fallback for them went with it. A web source is recorded by its host |
+| The stand-in kubelets; `release-stream` | They mount all Pods at once, and ask again after `EAGAIN`. Its origin hashes more slowly |
