@@ -165,6 +165,7 @@ may name benchmarks that have since been deleted. Commit `2a279bf`, which is rel
 | [asking-the-neighbours](asking-the-neighbours.md) | A purge asks the separate clusters | |
 | [bursts-under-mass-faults](bursts-under-mass-faults.md) | Who waits for whom when most agents restart, and where the leader's time goes then | |
 | [what-a-report-costs](what-a-report-costs.md) | What real agents send, where a controller's time goes, and the window on reports | |
+| [what-a-start-costs](what-a-start-costs.md) | Trees that are built once, and the flat profile that keeps 1,000 starts a second out of reach | |
 | [two-thousand-real-agents](two-thousand-real-agents.md) | Where the time goes on a site of 2,000 real agents, with its faults | |
 
 ## The API, clients and publishing
@@ -346,6 +347,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [budget_keeps_pods_on_a_damaged_part](bugs/budget_keeps_pods_on_a_damaged_part.md) | Pods kept serving on a damaged part |
 | [budget_keeps_pods_on_rot_of_a_retired_version](bugs/budget_keeps_pods_on_rot_of_a_retired_version.md) | A budget kept Pods on wrong bytes if their version was retired |
 | [burst_of_pods_never_ends](bugs/burst_of_pods_never_ends.md) | The benchmark of 300 Pods never ended |
+| [burst_waits_for_hashes_of_its_victims](bugs/burst_waits_for_hashes_of_its_victims.md) | A burst onto disks full of last copies waited until the origin had hashed every victim |
 | [bursts_flatter_the_product](bugs/bursts_flatter_the_product.md) | The benchmark of bursts hid most of a wait |
 | [busy_disk_starves_verify](bugs/busy_disk_starves_verify.md) | Starts could hold up `verify` and a holder's vouching without end |
 | [busy_holder_fails_starts_of_lost_versions](bugs/busy_holder_fails_starts_of_lost_versions.md) | Starts failed with `origin_changed` while a healthy holder was feeding them |
@@ -429,6 +431,8 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [crashing_adapter_on_trial_takes_every_holder](bugs/crashing_adapter_on_trial_takes_every_holder.md) | A crashing adapter was tried on every holder of the old one |
 | [crossed_bursts_wait_on_each_other](bugs/crossed_bursts_wait_on_each_other.md) | Two bursts that shared a file waited on each other |
 | [ctrl_c_is_lost](bugs/ctrl_c_is_lost.md) | `weightline bench` could ignore a Ctrl-C |
+| [custodian_vouches_for_a_release_whose_base_has_rotted](bugs/custodian_vouches_for_a_release_whose_base_has_rotted.md) | A custodian vouched from memory for a release whose base had rotted |
+| [custodian_vouches_for_a_rotten_disk_from_memory](bugs/custodian_vouches_for_a_rotten_disk_from_memory.md) | A custodian vouched from memory for a copy that was rotten on its disk |
 | [cut_off_controller_hides_alerts](bugs/cut_off_controller_hides_alerts.md) | A cut-off controller's metrics hid true alerts and raised false ones |
 | [cut_off_site_blames_its_catalog](bugs/cut_off_site_blames_its_catalog.md) | In a site that was cut off, `retain` and `team` blamed the catalog |
 | [cut_off_site_calls_a_saved_version_unknown](bugs/cut_off_site_calls_a_saved_version_unknown.md) | A site that was cut off told a Pod to publish a saved version |
@@ -665,6 +669,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [haproxy_retries_only_dead_replicas](bugs/haproxy_retries_only_dead_replicas.md) | With the guide's settings, HAProxy failed requests for 20 s after a machine died |
 | [hard_link_fails_a_publish](bugs/hard_link_fails_a_publish.md) | A new hard link failed a publish as a change |
 | [head_passes_for_an_adapter](bugs/head_passes_for_an_adapter.md) | An adapter's folder with only an extra head, and settings with a stray comma, were saved |
+| [head_start_keeps_a_delta_from_coming](bugs/head_start_keeps_a_delta_from_coming.md) | A rebuild that was given a head start fetched its release whole |
 | [head_start_makes_folders_beyond_the_cap](bugs/head_start_makes_folders_beyond_the_cap.md) | A fetch that began ahead of its victims made folders beyond the cap |
 | [healed_group_is_killed_with_no_drain](bugs/healed_group_is_killed_with_no_drain.md) | A group that was cut off whole was killed as the cut healed |
 | [hedging_test_raced_the_clock](bugs/hedging_test_raced_the_clock.md) | A test of repeated requests failed now and then |
@@ -1110,6 +1115,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [restart_is_undone_by_an_adoption](bugs/restart_is_undone_by_an_adoption.md) | An adopted server counted as restarted |
 | [restart_keeps_a_pod_whose_files_are_gone](bugs/restart_keeps_a_pod_whose_files_are_gone.md) | After an agent's restart, a budget kept a Pod whose files had been deleted |
 | [restart_passes_on_a_rolled_back_cache](bugs/restart_passes_on_a_rolled_back_cache.md) | After an agent's restart, new servers got the cache that a rolled-back reload had written to |
+| [restart_queues_starts_that_can_never_fit](bugs/restart_queues_starts_that_can_never_fit.md) | Starts that could never fit were queued while the agents restarted |
 | [restarted_agent_keeps_a_cancelled_deadline](bugs/restarted_agent_keeps_a_cancelled_deadline.md) | A restarted agent stopped its servers for a drain that was called off |
 | [restarted_container_reads_older_rot](bugs/restarted_container_reads_older_rot.md) | A restarted container read rot that was older than its restart |
 | [restarted_controller_vouches_for_its_former_agents](bugs/restarted_controller_vouches_for_its_former_agents.md) | A restarted controller vouched for its former agents |
@@ -1513,6 +1519,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [verify_never_ends_on_a_hung_disk](bugs/verify_never_ends_on_a_hung_disk.md) | One machine's hung disk kept `verify` from ending |
 | [verify_omits_a_bucket_that_failed](bugs/verify_omits_a_bucket_that_failed.md) | `verify` did not mention a bucket that failed, if it found damage elsewhere |
 | [verify_passes_a_mirror_that_it_never_read](bugs/verify_passes_a_mirror_that_it_never_read.md) | `verify` passes a mirror that it could not read |
+| [verify_passes_a_rotten_copy_that_moves](bugs/verify_passes_a_rotten_copy_that_moves.md) | `verify` passed a rotten copy that moved from memory to the disk meanwhile |
 | [verify_reads_another_disk_than_the_server](bugs/verify_reads_another_disk_than_the_server.md) | `verify` passed a machine whose replica read wrong bytes from a former store |
 | [verify_skips_a_copy_with_a_stray_file](bugs/verify_skips_a_copy_with_a_stray_file.md) | `verify` did not ask a machine whose serving copy was withdrawn |
 | [verify_skips_the_disk_of_a_kept_version](bugs/verify_skips_the_disk_of_a_kept_version.md) | `verify` did not read the disk's copy of a kept version in memory |

@@ -155,3 +155,9 @@ Both targets are still **missed**. The last row shows that 2 s is out of reach w
 The four clients also need 1.5 to 2.1 s only to ask. On four busy cores, 3,000 took 32 s with the shorter rests and a line of 64, and they were not run again with batches.
 
 A profile of the controller with 2,500 showed 7% of its time in unpacking manifests, only to learn that their versions were not from the hub. Orders no longer do that. The gain was not timed by itself.
+
+## What still stands in the way
+
+The leader now [leaves the fetches in a machine's line alone](what-a-start-costs.md), which halved its time for 1,000 versions. The agent was profiled again and not changed. On a busy host, its holder of the interpreter lock was in steps for 38% of the samples,
+in reports and their decoding for 12%, in threads of the disk for 28% and in the origin's loop for 13%. No line of ours had over 5%. For 300 versions it took 8.2 s of processor time on eight cores, of which 38% was the kernel's, and 4.4 s on one.
+A version still costs about 300 system calls, six syncs and three requests to the origin. The targets allow 6.7 ms a version, so they need a path of its own for small copies, which would be a second copy of the fetch and its checks.

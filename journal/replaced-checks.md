@@ -233,6 +233,7 @@ Nobody but their authors has read these yet.
 | `test_packed_manifests`; the census of ageing | They no longer read a library's counters. The census lists the cache of unpacked manifests as capped |
 | The simulated surroundings | Two more modules of the origin get the simulated clock, without which a seed did not repeat |
 | `test_stored_data`, for 0.9.0 | **It was changed after it failed.** It removes the backup's mirror, which is gone, as the runbook says. A random address had decided whether the restore waited for that mirror, which is an open bug with its own test |
+| `test_shielded_servers` | It finds its server by the address too. In one run, a second process of the host had that start's id |
 | `test_missed_changes` | It waits until a stopped controller counts as absent before it restores without it |
 | `test_upgrade`, on refused nodes; `test_provenance` | Controllers of 0.8.0 get their publish from their own client, and the test of the fallback for them went with it. A web source is recorded by its host |
 | The stand-in kubelets; `release-stream` | They mount all Pods at once, and ask again after `EAGAIN`. Its origin hashes more slowly |
