@@ -17,6 +17,7 @@ from itertools import islice
 from operator import attrgetter
 
 from weightline.catalog.catalog import Catalog
+from weightline.controller.leader.known_damage import KnownDamage
 from weightline.controller.sessions.file_users import FileUsers
 from weightline.origin import layout
 from weightline.origin.examiner import Examiner, Unfinished
@@ -96,9 +97,8 @@ class Audit:
         self._submit = submit
         self._leads = leads
         self._now = now
-        self._broken: dict[str, None] = {}
-        self._damage: dict[str, dict[str, Damage]] = {}
-        """What is on record for those, by SHA-256 and then by version."""
+        self._known = KnownDamage()
+        self._broken = self._known.by_version
         self._due: set[str] = set()
         """Versions that the leader examines at once."""
         self._changed_files: set[str] = set()
@@ -145,20 +145,12 @@ class Audit:
                     changed.update(each.sha256 for each in {*before} ^ {*version.damage})
                     if MAX_DAMAGE in (len(before), len(version.damage)):
                         changed.update(file.sha256 for file in version.manifest.files)
-                for each in before:
-                    self._damage.get(each.sha256, {}).pop(version.name, None)
-                    if not self._damage.get(each.sha256, True):
-                        del self._damage[each.sha256]
                 if is_surveyed:
                     self._to_revisit[version.name] = None
-                if new and version.origin_broken and not version.purged:
-                    for each in version.damage:
-                        self._damage.setdefault(each.sha256, {})[version.name] = each
-                    if not is_surveyed and (version.name not in self._broken or version.damage != before):
-                        self._due.add(version.name)
-                    self._broken[version.name] = None
-                else:
-                    self._broken.pop(version.name, None)
+                is_broken = bool(new) and version.origin_broken and not version.purged
+                if is_broken and not is_surveyed and version.damage != self._broken.get(version.name):
+                    self._due.add(version.name)
+                self._known.note(version.name, version.damage if is_broken else None)
 
     def recall_marks(self) -> None:
         """A restore drops the damage that was found since the backup, but the origin has its marks."""
@@ -241,11 +233,11 @@ class Audit:
 
     def _known_damage(self, version: Version) -> dict[str, Damage]:
         """By SHA-256, whichever version it is on record for."""
-        recorded = [
-            each for file in version.manifest.files for each in self._damage.get(file.sha256, {}).values()
-        ]
-        # The one that trusts the fewest copies comes last.
-        recorded.sort(key=lambda each: (not each.newest, each.newest))
+        recorded = (
+            Damage(file.path, file.sha256, newest=newest)
+            for file in version.manifest.files
+            if (newest := self._known.newest(file.sha256)) is not None
+        )
         return _suspects(version) | {each.sha256: each for each in recorded}
 
     async def _record(self, version: Version, damage: list[Damage], unseen: Collection[str]) -> None:
