@@ -18,19 +18,22 @@ A flood from hundreds of addresses that keeps the kernel's queue full still slow
 
 ## Buffers
 
-Sending has 32 buffers of 8 MiB, which are used again. When all are out, a connection gets a fresh mapping of a sixteenth of what is left of 128 MiB, and never less than 32 KiB. Busy connections return theirs all the time, so
-N of them settle at about 128 MiB / (N + 16) each. Nobody waits for a buffer, since its holders may be stalled for minutes. Uploads have a smaller pool of their own.
+Sending has 16 buffers of 8 MiB, 112 of 1 MiB and 768 of 128 KiB, which are all used again. A connection takes the largest that is free, and never less than 32 KiB. Nobody waits for a buffer, since its holders may be
+stalled for minutes. Another 64 of 1 MiB are only for bytes that the socket has room for, so no slow reader keeps one. Uploads have a smaller pool of their own.
 
 Sending straight from a mapping of the file needs no buffer, but a bad block would then kill the process with SIGBUS.
 
-The cost is in rate with very many readers, whose shorter turns each need the interpreter lock. `python -m bench.transfer.origin_readers` on 32 cores of an AMD EPYC, three runs in turns with 0.9.0:
+The cost is in rate with very many readers, whose shorter turns each need the interpreter lock. These are GB/s of `python -m bench.transfer.origin_readers` on a quiet machine of 32 cores. Each design ran in turns with 0.9.0,
+whose figures from the same turns are in brackets.
 
-| Readers | 0.9.0, GB/s | Bounded, GB/s | 0.9.0, peak MiB | Bounded, peak MiB |
-|---|---|---|---|---|
-| 16 | 7.6, 7.9, 8.0 | 7.6, 7.8, 7.5 | 164 | 166 |
-| 128 | 2.7, 3.3, 3.3 | 2.3, 2.4, 2.3 | 660 to 853 | 401 to 403 |
-| 1,024 | 1.9, 2.9, 2.9 | 1.1, 1.2, 1.2 | 1,718 to 3,138 | 458 to 460 |
+| Design | 128 readers | 1,024 readers | Peak MiB |
+|---|---|---|---|
+| 32 of 8 MiB, and then a fresh mapping for each turn, booked under a lock | 2.3, 2.4, 2.3 (2.7, 3.3, 3.3) | 1.1, 1.2, 1.2 (1.9, 2.9, 2.9) | 460 (3,138) |
+| Three sizes that are used again, with no lock | 3.2, 3.6, 3.2 (2.2, 3.0, 3.0) | 1.8, 1.8, 1.8 (1.3, 2.6, 2.7) | 446 (2,870) |
+| The same with 4 MiB as the largest, and 192 KiB as the smallest | 2.7, 3.1, 3.1 | 1.6, 1.7, 1.7 | 413 |
+| Three sizes, and the buffers for a socket's room, as shipped | 3.2, 3.1 (2.1, 3.3) | 2.1, 2.0 (1.8, 3.1) | 479 (3,451) |
 
+With 1,024 readers a turn now moves about 500 kB, where 0.9.0's moved 8 MiB. The rest of the gap is probably those turns. Closing it would take native code that reads and encrypts without the lock.
 The readers are Python threads on the same host, and share its cores.
 
 ## Folders

@@ -124,6 +124,21 @@ async def an_emptied_origin_is_flagged_in_few_round_trips(world: WithMirror, a: 
 
 
 @story
+async def clearing_does_not_wait_for_a_survey(world: WithMirror, a: SimulatedSite) -> None:
+    audit.SURVEY_BATCH = 16
+    await _save_many(world, a, 80)
+    files = _take_files(world.store)
+    await asyncio.gather(*(_save(world, a, f"sound:{tag}") for tag in range(400)))
+    await world._until(lambda: _broken(a) < 80 and "the loss is not found")
+    await asyncio.sleep(10)
+    world.store.delay_s = lambda: 1.0
+    a.leader.core.audit.examine_soon(f"sound:{tag}" for tag in range(400))
+    world.store.objects |= files
+    await asyncio.sleep(80)
+    assert not _broken(a)
+
+
+@story
 async def a_report_of_damage_does_not_wait_for_a_survey(world: WithMirror, a: SimulatedSite) -> None:
     audit.ROUND_PAUSE_S = 3600.0
     await _save_many(world, a, 300)

@@ -421,8 +421,10 @@ class Audit:
         for version in random.sample(broken, min(SAMPLED_BROKEN, len(broken))):
             with suppress(WeightlineError):
                 if not await self.examine(version.name, only=[random.choice(version.damage).sha256]):
-                    return self._due.update(self._broken)
-        return None
+                    # They go first. Those that are waiting keep their order, or the last would never come up.
+                    waiting = [name for name in self._to_survey if name in self._broken]
+                    self._to_survey = dict.fromkeys([*waiting, *self._broken, *self._to_survey])
+                    return
 
     async def _follow_marks(self) -> None:
         if self._marks_due and not (self._catalog.recovering or is_guest(self._catalog.state.sites)):
