@@ -42,7 +42,7 @@ On four cores of a busy host, 1,000 versions were cleared at 52 a second, beside
 What stands in the way of more is the own origin's cost for a request. `bench.transfer.origin_requests` writes 1,250 objects a second with one caller, and only 1,400 with 32, at twice the processor time each.
 A write makes about 20 system calls, and each hands the interpreter lock to another thread. That has not changed since 0.9.0. The header parser is 7% of the lock's time, so replacing it would gain little.
 
-Each flagged version costs every controller about 15 kB, for its 20 records of damage. An emptied origin with 70,000 such versions and no mirror would therefore add about 1 GB.
+The controller grew by 17 to 25 kB for each flagged version, which has 20 records of damage. An emptied origin with 70,000 such versions and no mirror would therefore add over 1 GB.
 
 A file of more than a chunk is still read in full before its flag is cleared, so large versions clear at the speed of the origin's disk.
 A bucket has no call for many files, so each look there is still a listing for each file.
