@@ -128,8 +128,8 @@ async def clearing_does_not_wait_for_a_survey(world: WithMirror, a: SimulatedSit
     audit.SURVEY_BATCH = 16
     await _save_many(world, a, 80)
     files = _take_files(world.store)
+    await world._until(lambda: _broken(a) < 80 and f"only {_broken(a)} are flagged")
     await asyncio.gather(*(_save(world, a, f"sound:{tag}") for tag in range(400)))
-    await world._until(lambda: _broken(a) < 80 and "the loss is not found")
     await asyncio.sleep(10)
     world.store.delay_s = lambda: 1.0
     a.leader.core.audit.examine_soon(f"sound:{tag}" for tag in range(400))
