@@ -22,10 +22,23 @@ the key's lock, which keeps it write-once. The names at the top stay in memory, 
 
 `os.listdir` gives up the interpreter lock for each name. Among 16 threads on a busy host, a bin of 680 names took 5.7 ms, against 0.3 ms alone. So `origin/kernel.py` reads a folder with one system call.
 
+## Results
+
+The names of large files' objects were made as hard links, on file systems with default settings, and a real origin was then started three times and written to. These are from a busy host, so the times are only leads.
+
+| Folder | Objects | Start | Peak memory |
+|---|---|---|---|
+| In bins on ext4, with no name refused | 5.8 million | 0.6 to 0.8 s | 51 MB |
+| In bins on XFS | 5.8 million | 0.5 to 0.6 s | 51 MB |
+| All at the top on ext4, as 0.9.0 leaves them | 3.0 million | 17 to 21 s | 408 MB |
+| The same under 0.9.0, in an earlier test | 3 million | 21 s | 2.1 GB |
+
+So a large folder from 0.9.0 takes a fifth of the memory, but opens hardly any sooner. All its names must be read before a listing can be answered.
+
 ## What it costs
 
 - A look-up in a full origin reads a bin of about 700 names.
-- The first upload of a large file with a named token reads all bins of `files/`, to learn which bytes a record names. That used to be done at every start.
+- The first upload of a large file with a named token reads all bins of `files/`, to learn which bytes a record names. That takes 16 s at 70,000 versions, and used to be done at every start.
 - After a crash in the middle of a write, the origin syncs its whole file system before it opens.
 - Release 0.9.0 does not see the subfolders. To go back, stop the origin and move their files to the top.
 - `+more` is itself a name at the top. A folder that is already refusing long names almost always has room for one so short. If not, deleting objects or `tune2fs -O large_dir` makes room.
