@@ -40,7 +40,34 @@ Unless a row says otherwise, its figure is processor time on a crowded machine, 
 | Clients leave the leader of a large fleet, as its agents do | A call costs its controller about 0.3 ms, so each of five clients that chose the leader cost it 6% of its core |
 | A stream reads for a slice of each turn, and orders go to the proxies in batches of 32 KiB | Not measured alone. A stream got 250 events a turn. Orders waited for the planner's index, since a batch of 256 KiB overran the socket's buffer |
 
-FIGURES
+A day of `mixed-65-reads` with seed 1001 had a mean wait of 2.61 s before the last changes to the planner, and 2.59 s after.
+
+## Figures
+
+These are three alternating runs on a quiet machine of 32 cores, with two clusters side by side. The later commit, `43a87234`, has all but the spared forecasts, and also [the cheaper reports](what-a-report-costs.md).
+The host withheld processor time in its second and third runs.
+
+| Case | 0.9.0 | `43a87234` | Target |
+|---|---|---|---|
+| `singles-1000`: starts served a second | 804, 886, 931 | 926, 840, 890 | 1,000: missed |
+| Their wait: typical | 2.2, 1.7, 1.4 s | 1.1, 1.1, 1.4 s | |
+| p99 | 4.8, 3.4, 3.1 s | 2.9, 4.2, 3.5 s | 1 s: missed |
+| The leader's cores; a follower's | 1.0; 0.74 to 0.87 | 1.0; 0.67 to 0.82 | |
+| `burst-300`: floors | 1.05, 1.04, 1.05 | 1.04, 1.05, 1.05 | |
+| `burst-1923`: floors | 1.22, 1.17, 1.18 | 1.18, 1.18, 1.19 | |
+
+The burst of 1,923 has a floor of 14 s. Each cell gives the seconds beyond that until half, 90% and all of the replicas had taken the step, in the median run.
+
+| Step | 0.9.0 | `43a87234` |
+|---|---|---|
+| The request was answered, in seconds from when it was sent | 1.2 | 0.8 |
+| Placed | 1.55, 1.90, 2.19 | 1.70, 1.95, 1.95 |
+| Running | 2.12, 2.38, 2.46 | 2.30, 2.38, 2.44 |
+| A client heard that | 2.31, 2.43, 2.47 | 2.42, 2.47, 2.48 |
+
+So the target of 2 s is missed, and these runs show no gain. What one set of trees saves real transfers has yet to be measured.
+
+The leader's one core stands in the way of both targets. It is full at about 1.1 ms for each start. A large burst's admission, advice and trees are about 0.4 s of the scheduler's time on the development machine, and two commits lie between the request and the plans.
 
 ## What was not done
 
