@@ -117,3 +117,16 @@ Thirteen modules imported `Core` for its type, and it imported them. They now ta
 an argument. `Core` builds its parts in five stages and passes callbacks to constructors. A base class that builds the lower half was the other
 option, but that half calls upwards in several places. Still assigned afterwards are the hooks of the clock, the replica and the catalog, which exist before
 `Core`, and two that `Imports` needs.
+
+## A second look at the restart
+
+On four crowded cores a restart took 26 to 42 s, of which the load was 14 to 26. Its processor time went to decoding and packing versions, to the indexes, and to 2,200 pages from etcd. One controller also checked every value beside its load,
+which reads all those pages again.
+
+| Option | Result |
+|---|---|
+| **A read of everything gives way to the load of the image** | Chosen. The check is needed only before another replica copies this one. Its gain was not timed |
+| Pages of 256 versions instead of 32 | A load took 6.2 processor seconds instead of 9.6, and etcd 4.4 instead of 8.9, in one run each. Not taken: one reply could then have 1.5 GB |
+| Larger pages only while no version is large | Not built. One model of 200 files would turn it off, so it would help little but the benchmark |
+| Other settings of zstd | 19 µs a version instead of 21 |
+| Storing the packed form | Not built. It needs a new format and a rewrite of every record, for about 3 s |
