@@ -10,7 +10,8 @@ from tests.support.agent.fake_disk import Weights
 from tests.support.policy.custody import MB, Cluster
 from tests.support.policy.rebuilding import Releases, release, weights_of
 from weightline.policy.agent import actions, events
-from weightline.policy.agent.layout import DiskBudget, backing_of, copy_path
+from weightline.policy.agent.layout import DiskBudget, backing_of, copy_path, manifest_path
+from weightline.policy.agent.store import RETRY_REMOVAL_S
 from weightline.records import commands
 from weightline.records.guidance import Guidance
 from weightline.records.levels import MEMORY_FIRST_LEVEL
@@ -168,6 +169,33 @@ def test_a_verify_that_the_move_overtakes_still_reads_the_disk():
     del agent.read_chores
     cluster.run(1)
     assert [(each.question, each.damaged) for each in agent.answers] == [(7, ("new:1",))]
+
+
+@pytest.mark.parametrize("then", ["start", "rest"])
+def test_a_move_that_fails_keeps_no_start_from_the_disk_and_is_tried_again(then):
+    cluster, start = serving()
+    del cluster.answer
+    cluster.run(1)
+    take, failed = (disk := cluster.nodes["m0"].agent.disk).take, []
+
+    def full_once(step: actions.Step) -> None:
+        if isinstance(step, actions.MakeFolder) and not failed:
+            failed.append(step)
+            raise OSError("full")
+        take(step)
+
+    disk.take = full_once
+    # The survey that follows takes its last use from this, and would find it long idle.
+    disk.find(manifest_path("new:1")).modified = round(cluster.now * 1e9)
+    stop(cluster, start)
+    assert failed and disk.memory
+    if then == "start":
+        start = cluster.start("next:1", "m0")
+        cluster.run(2)
+        assert cluster.latest(start).state is State.RUNNING and not disk.memory
+    else:
+        cluster.run(RETRY_REMOVAL_S)
+        assert is_on_disk(cluster)
 
 
 @pytest.mark.parametrize("is_wanted", [True, False])

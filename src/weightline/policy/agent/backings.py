@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from weightline.policy.agent.disk_usage import Eviction, Stage
 from weightline.policy.agent.eviction import Evictor
-from weightline.policy.agent.layout import backed_by, backing_of
+from weightline.policy.agent.layout import backed_by, backing_of, move_of
 from weightline.policy.agent.needs import Needs
 from weightline.policy.agent.stages import Stages
 from weightline.policy.footprint import footprint
@@ -32,7 +32,7 @@ class Backings:
         usage, was_unkept, self._unkept = stages.usage, self._unkept, set()
         for version, each in list(usage.in_memory.items()):
             if each.stage is Stage.LISTED and each.awaits_disk:
-                is_stuck = copy_folder(backing_of(version)) in self._evictor.stuck
+                is_stuck = move_of(version) in self._evictor.stuck
                 may_move = not (version in needs.pinned or version in needs.awaited or is_stuck)
                 if not (written := usage.copies.get(backing_of(version))):
                     yield replace(each.manifest, version=backing_of(version))

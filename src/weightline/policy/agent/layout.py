@@ -93,6 +93,11 @@ def is_backing(name: str) -> bool:
     return name.endswith(_BACKING)
 
 
+def move_of(version: str) -> str:
+    """Names its move from memory among the removals. A failed one must not make any folder count as stuck."""
+    return f"{copy_folder(version)}!move"
+
+
 def memory_folder(root: str, memory_dir: str) -> str:
     """A copy that lives in memory has its folder in here, and a link to that in COPIES or STAGING."""
     return f"{memory_dir}/{IN_MEMORY}{sha256(root.encode(errors='replace')).hexdigest()[:16]}"

@@ -151,7 +151,7 @@ class Stages:
         self.usage.hand_over(backing, heir)
         self.offer(file.digest for file in heir.manifest.files)
         steps = durable.move_to_disk(backing.version, heir.manifest)
-        heir.job = self._remove(copy_folder(backing.version), steps, (f for f in heir.shared if f.saved))
+        heir.job = self._remove(layout.move_of(heir.version), steps, (f for f in heir.shared if f.saved))
         self._copies[heir.job] = heir
 
     def _unlist(self, gone: Copy) -> list[Step]:
