@@ -65,7 +65,8 @@ The burst of 1,923 has a floor of 14 s. Each cell gives the seconds beyond that 
 | Running | 2.12, 2.38, 2.46 | 2.30, 2.38, 2.44 |
 | A client heard that | 2.31, 2.43, 2.47 | 2.42, 2.47, 2.48 |
 
-So the target of 2 s is missed, and these runs show no gain. What one set of trees saves real transfers has yet to be measured.
+So the target of 2 s is missed, and these runs show no gain. Nor did [2,000 real agents](two-thousand-real-agents.md), in one run on other hosts: their largest burst waited 2.9 s for its trees and first chunks, where 0.9.0's had waited 2.6.
+With one set of trees, even the origin's readers wait for the whole plan, which may cost what it saves. Starting them on the first advice, and keeping them on top of the final trees, is the next thing to try.
 
 The leader's one core stands in the way of both targets. It is full at about 1.1 ms for each start. A large burst's admission, advice and trees are about 0.4 s of the scheduler's time on the development machine, and two commits lie between the request and the plans.
 
