@@ -561,6 +561,7 @@ Each entry says who found a bug, how it showed, its cause, the fix, its test and
 | [failed_hub_download_is_saved](bugs/failed_hub_download_is_saved.md) | A Hugging Face download that had failed was saved |
 | [failed_launch_gives_gpus_to_a_lower_priority](bugs/failed_launch_gives_gpus_to_a_lower_priority.md) | One failed launch gave a deployment's GPUs to a lower priority |
 | [failed_launch_leaks_its_prestarted_process](bugs/failed_launch_leaks_its_prestarted_process.md) | A failed launch left its prestarted process on the GPUs |
+| [failed_move_locks_the_disk_for_ten_minutes](bugs/failed_move_locks_the_disk_for_ten_minutes.md) | One failed move from memory kept an idle disk from all starts |
 | [failed_promotion_undoes_a_later_one](bugs/failed_promotion_undoes_a_later_one.md) | A promotion that failed comes alive, and undoes a later one |
 | [failed_publish_breaks_saved_version](bugs/failed_publish_breaks_saved_version.md) | A failed `--in-place` publish made another version unreadable |
 | [failed_publish_takes_its_name](bugs/failed_publish_takes_its_name.md) | A failed publish left its name both taken and unknown |

@@ -230,7 +230,7 @@ Nobody but their authors has read these yet.
 | `test_large_fleets` | A start among 2,000 registrations must be taken in the next step, and no longer within 10 s |
 | `test_false_listings` | Its gateway also spoils the origin's call that lists many files, and each test runs with and without that call |
 | `test_sessions`, `test_progress`, `test_open_long_calls`, `test_overload` | Their stand-ins send inventories, echoes, beats and reports as real nodes do |
-| `test_packed_manifests`; the census of ageing | They no longer read a library's counters. The census lists the cache of unpacked manifests as capped |
+| `test_packed_manifests`; the census of ageing | They no longer read a library's counters. The census lists the cache of unpacked manifests as capped, and, **after it failed,** a new cache of releases' hashes that `MAX_RELEASES` caps |
 | The simulated surroundings | Two more modules of the origin get the simulated clock, without which a seed did not repeat |
 | `test_stored_data`, for 0.9.0 | **It was changed after it failed.** It removes the backup's mirror, which is gone, as the runbook says. A random address had decided whether the restore waited for that mirror, which is an open bug with its own test |
 | `test_shielded_servers` | It finds its server by the address too. In one run, a second process of the host had that start's id |

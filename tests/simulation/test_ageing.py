@@ -24,7 +24,7 @@ CAPPED = {
     "History": ["catalog EndedStart", "catalog Expiry", "catalog Request", "* StartIndex.*"],
     "_REMEMBERED_REPLICAS": ["* Bindings._deleted_at"],
     "the log's capacity": ["* EventLog._events*"],
-    "MAX_RELEASES": ["* FaultyMachines._releases"],
+    "MAX_RELEASES": ["* FaultyMachines._releases", "* FaultyMachines._latest*"],
     "DETACHES_KEPT": ["* Recovery.*.detached*"],
     "UNPACKED_AT_ONCE": ["* PackedManifest._unpacked.files"],
     "_REMEMBERED_VERSIONS": ["* Startups._seconds*"],

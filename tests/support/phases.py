@@ -108,7 +108,8 @@ def plan(cores: Sequence[int]) -> list[Stage]:
     # A cluster is a dozen processes, which together use about a core. These get what no other phase does.
     taken = [units, simulations, *timed]
     clusters = Phase("clusters", [TESTS], cores, len(cores) * 3 // 4 or 1, BY_FILE, without=taken)
-    return [[faults, others, seeds] if at_once else [faults + others + seeds], [[clusters]]]
+    # They fail most often, so they come first.
+    return [[[clusters]], [faults, others, seeds] if at_once else [faults + others + seeds]]
 
 
 def run(stages: Sequence[Stage], options: Sequence[str]) -> int:
