@@ -18,7 +18,7 @@ In that later run, with other work on the host, the workers spent about 8,200 s 
 | Fewer garbage collections in the simulations | No gain: 45.6 s of processor time against 45.8 s, for two seeds of five scenarios. It also changed the counts of `--names` |
 | Several runs of pytest, each with its own cores and workers | Chosen |
 
-`tests/support/phases.py` has the plan. The last phase takes `tests/` less the paths of the others, so a new folder cannot be
+`tests/support/phases.py` has the plan. The phase of the clusters takes `tests/` less the paths of the others, so a new folder cannot be
 left out, and a test checks that each file is in exactly one phase. A phase whose pytest crashes counts as a failure.
 
 ## Measured
